@@ -1,0 +1,60 @@
+package directory
+
+import "slices"
+
+// Update brings a node's copy from one revision to a later one.
+type Update struct {
+	From, To  uint64
+	Head      uint64
+	Inventory uint64
+	Cluster   *Cluster // nil if unchanged
+	Stations  []*Station
+}
+
+// Descends tells whether a member's state includes the revision whose newest change was head. If it does not,
+// either the member is behind, or the group has lost changes that it confirmed.
+func (s *State) Descends(revision, head uint64) bool {
+	return revision == 0 || revision <= s.Revision && s.Lineage[revision-1] == head
+}
+
+// Since lists what a node needs if its copy is at the given revision.
+func (s *State) Since(revision uint64, node uint32) Update {
+	update := Update{From: revision, To: s.Revision, Head: s.Head(), Inventory: s.Inventory}
+	if s.Cluster.Revision > revision {
+		update.Cluster = &s.Cluster
+	}
+	for _, station := range s.Stations {
+		if station.Revision <= revision {
+			continue
+		}
+		if !station.Hosted(node) {
+			summary := *station
+			summary.Packed = nil
+			station = &summary
+		}
+		update.Stations = append(update.Stations, station)
+	}
+	return update
+}
+
+// Updated returns a node's copy after an update, or false if the update does not follow on from it.
+func (s *State) Updated(update Update) (*State, bool) {
+	if update.From != s.Revision || update.To <= s.Revision || !s.numbered(update.Stations) {
+		return s, false
+	}
+	next := &State{Revision: update.To, Lineage: []uint64{update.Head}, Inventory: update.Inventory,
+		Cluster: s.Cluster, Stations: slices.Clone(s.Stations)}
+	if update.Cluster != nil {
+		next.Cluster = *update.Cluster
+	}
+	for _, station := range update.Stations {
+		next.put(station)
+	}
+	return next, true
+}
+
+// CopyFor is the part of the state that one node keeps.
+func (s *State) CopyFor(node uint32) *State {
+	state, _ := new(State).Updated(s.Since(0, node))
+	return state
+}
