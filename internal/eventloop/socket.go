@@ -1,0 +1,86 @@
+package eventloop
+
+import (
+	"fmt"
+	"net"
+	"net/netip"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/tidegate/internal/actor"
+)
+
+const (
+	// socketBuffer is asked of the kernel, which may give less. Memory is only taken while datagrams wait.
+	socketBuffer = 4 << 20
+	// batchesPerTurn keeps a flooded socket from holding up timers and other sockets.
+	batchesPerTurn = 8
+)
+
+type socket struct {
+	owner   *member
+	fd      int
+	addr    netip.AddrPort
+	ipv6    bool
+	receive actor.Receiver
+}
+
+// Listen implements actor.Network.
+func (m *member) Listen(addr netip.AddrPort, receive actor.Receiver) (actor.Socket, error) {
+	network := "udp"
+	if addr.Addr().Is4() {
+		network = "udp4"
+	}
+	conn, err := net.ListenUDP(network, net.UDPAddrFromAddrPort(addr))
+	if err != nil {
+		return nil, err
+	}
+	_, _ = conn.SetReadBuffer(socketBuffer), conn.SetWriteBuffer(socketBuffer)
+	s := &socket{owner: m, receive: receive, addr: unmapped(conn.LocalAddr().(*net.UDPAddr).AddrPort())}
+	s.ipv6 = s.addr.Addr().Is6()
+	if s.fd, err = detach(conn); err != nil {
+		return nil, fmt.Errorf("listen on %s: %w", addr, err)
+	}
+	return s, m.loop.watch(s.fd, s.read)
+}
+
+func (s *socket) Addr() netip.AddrPort { return s.addr }
+
+func (s *socket) Send(to netip.AddrPort, payload []byte) { s.owner.loop.outbox.add(s, to, payload) }
+
+func (s *socket) read() {
+	inbox := s.owner.loop.inbox
+	for range batchesPerTurn {
+		count := inbox.receive(s.fd)
+		now := Now()
+		for i := range count {
+			from, payload := inbox.datagram(i)
+			s.receive(now, from, payload)
+		}
+		s.owner.due = 0
+		if count < batchSize {
+			return
+		}
+	}
+}
+
+// detach takes a connection's descriptor away from Go's poller, which would otherwise wake for it too.
+func detach(conn interface {
+	syscall.Conn
+	Close() error
+}) (fd int, err error) {
+	defer conn.Close()
+	raw, err := conn.SyscallConn()
+	if err != nil {
+		return 0, err
+	}
+	if controlErr := raw.Control(func(old uintptr) { fd, err = unix.FcntlInt(old, unix.F_DUPFD_CLOEXEC, 0) }); controlErr != nil {
+		return 0, controlErr
+	}
+	return fd, err
+}
+
+func unmapped(addr netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(addr.Addr().Unmap(), addr.Port())
+}
