@@ -85,8 +85,16 @@ func (s *State) revise(change Change) {
 	s.Stations = slices.Clone(s.Stations)
 	for _, station := range change.Stations {
 		station.Revision = s.Revision
-		if int(station.ID) > len(s.Stations) || s.Stations[station.ID-1].Version != station.Version {
+		old := new(Station)
+		if int(station.ID) <= len(s.Stations) {
+			old = s.Stations[station.ID-1]
+		}
+		if old.Version != station.Version {
 			s.Inventory = s.Revision
+		}
+		station.Placed = old.Placed
+		if !slices.Equal(old.Nodes, station.Nodes) {
+			station.Placed = s.Revision
 		}
 		s.put(station)
 	}

@@ -23,11 +23,12 @@ func (s *State) Since(revision uint64, node uint32) Update {
 	if s.Cluster.Revision > revision {
 		update.Cluster = &s.Cluster
 	}
+	self, _ := s.Node(node)
 	for _, station := range s.Stations {
 		if station.Revision <= revision {
 			continue
 		}
-		if !station.Hosted(node) {
+		if self.Site != "" && !station.Hosted(node) {
 			summary := *station
 			summary.Packed = nil
 			station = &summary
@@ -51,6 +52,14 @@ func (s *State) Updated(update Update) (*State, bool) {
 		next.put(station)
 	}
 	return next, true
+}
+
+// FoundingFor is what a node founds a new cluster from: the whole state for a member, and a copy for any other.
+func (s *State) FoundingFor(node uint32) *State {
+	if slices.Contains(s.Cluster.Members, node) {
+		return s
+	}
+	return s.CopyFor(node)
 }
 
 // CopyFor is the part of the state that one node keeps.

@@ -16,6 +16,7 @@ type Station struct {
 	Revision uint64 // of its last change, placement included
 	Removed  bool
 	Nodes    []uint32 // the nodes that should host it; the first should lead
+	Placed   uint64   // the revision at which Nodes last changed
 
 	Name        string
 	Version     uint64 // see inventory.Station
@@ -24,7 +25,7 @@ type Station struct {
 	CameraCount int
 	LastCamera  uint32 // the highest camera id ever used
 	// Packed is the encoded list of cameras, so that a snapshot of a large fleet is little more than a copy.
-	// A node's copy has it only for the stations that the node hosts.
+	// The copy of a node on a station's LAN has it only for the stations that the node hosts.
 	Packed []byte
 }
 
