@@ -1,0 +1,63 @@
+package world
+
+import (
+	"cmp"
+	"math"
+	"sort"
+	"time"
+
+	"example.com/tidegate/internal/lease"
+	"example.com/tidegate/internal/sim/scenario"
+)
+
+// Scene is what a camera looks at for a while: its true accuracy at each rate.
+type Scene struct {
+	Corners []scenario.CurvePoint // of a measured curve; nil for a smooth one
+
+	start            time.Duration
+	demand           lease.Rate
+	top, half, steep float64
+	sampleBias       float64
+}
+
+func drawScene(d dice, start time.Duration, from scenario.Scenes, biasSigma float64) Scene {
+	return Scene{
+		Corners:    from.Curve,
+		start:      start,
+		demand:     min(lease.FromMbps(d.logUniform(from.DemandMbps)), lease.Ceiling),
+		top:        d.uniform(from.Top),
+		half:       d.logUniform(from.HalfMbps),
+		steep:      d.uniform(from.Steep),
+		sampleBias: d.normal() * biasSigma,
+	}
+}
+
+// changed returns a group's scenes with the values that an event gives.
+func changed(from scenario.Scenes, change scenario.SceneChange) scenario.Scenes {
+	if cmp.Or(change.Top, change.HalfMbps, change.Steep) != nil {
+		from.Curve = nil
+	}
+	from.DemandMbps = *cmp.Or(change.DemandMbps, &from.DemandMbps)
+	from.Top = *cmp.Or(change.Top, &from.Top)
+	from.HalfMbps = *cmp.Or(change.HalfMbps, &from.HalfMbps)
+	from.Steep = *cmp.Or(change.Steep, &from.Steep)
+	return from
+}
+
+// Accuracy is the true accuracy of video encoded at rate.
+func (s *Scene) Accuracy(rate lease.Rate) float64 {
+	mbps := rate.Mbps()
+	if s.Corners == nil {
+		return s.top / (1 + math.Exp(s.steep*math.Log(s.half/mbps)))
+	}
+	next := sort.Search(len(s.Corners), func(i int) bool { return s.Corners[i].Mbps > mbps })
+	if next == 0 {
+		return s.Corners[0].Accuracy
+	}
+	from := s.Corners[next-1]
+	if next == len(s.Corners) {
+		return from.Accuracy
+	}
+	to := s.Corners[next]
+	return from.Accuracy + (to.Accuracy-from.Accuracy)*(mbps-from.Mbps)/(to.Mbps-from.Mbps)
+}
