@@ -33,9 +33,9 @@ type Authority struct {
 // NodeIdentity is the name by which a certificate vouches for a node.
 func NodeIdentity(id uint32) string { return fmt.Sprintf("node-%d.tidegate.invalid", id) }
 
-// NodeOf reads the node's id from a verified certificate.
-func NodeOf(certificate *x509.Certificate) (id uint32, err error) {
-	_, err = fmt.Sscanf(certificate.Subject.CommonName, "node-%d.", &id)
+// ParseNodeIdentity reverses NodeIdentity, and ignores any port.
+func ParseNodeIdentity(name string) (id uint32, err error) {
+	_, err = fmt.Sscanf(name, "node-%d.", &id)
 	return id, err
 }
 
