@@ -1,0 +1,110 @@
+package camera
+
+import (
+	"math"
+	"net/netip"
+	"slices"
+	"time"
+
+	"example.com/tidegate/internal/wire"
+)
+
+const (
+	// A report leaves with the first sample after earliestReport, so that with a sample a second it is fresh.
+	earliestReport = 750 * time.Millisecond
+	latestReport   = 1250 * time.Millisecond
+	// shortestGap bounds the reports that a caller or a replayed message can provoke.
+	shortestGap = 50 * time.Millisecond
+	// starvedAfter is the silence after which a renewal is overdue: two in a row are missing.
+	starvedAfter = 250 * time.Millisecond
+	// starvedGap is the time between the reports of a starved camera.
+	starvedGap = 250 * time.Millisecond
+	// startSpread keeps cameras that get power together from reporting together.
+	startSpread = 100 * time.Millisecond
+	// echoBurst challenges are answered at once, and then one every shortestGap.
+	echoBurst = wire.MaxReplicas
+)
+
+// reporter is what the camera has to tell, and when.
+type reporter struct {
+	demand    Rate
+	samples   []wire.Sample // until they are sent, Age holds when each was taken
+	last, due time.Duration
+	starvedAt time.Duration
+	clock     time.Duration // in the newest report
+	echoesAt  time.Duration // when the allowance of echoes is whole again
+	datagram  []byte
+}
+
+func newReporter(now time.Duration, boot uint64) reporter {
+	first := now + time.Duration(boot%uint64(startSpread))
+	return reporter{demand: Ceiling, last: first - starvedGap, due: first, starvedAt: now, clock: now - time.Second, echoesAt: now}
+}
+
+func (r *reporter) hurry(now time.Duration) { r.due = min(r.due, max(now, r.last+shortestGap)) }
+
+func (r *reporter) fed(now time.Duration) { r.starvedAt = now + starvedAfter }
+
+// SetDemand says the most that the scene can use.
+func (a *Agent) SetDemand(now time.Duration, demand Rate) {
+	demand = min(max(demand, Floor), Ceiling)
+	if demand != a.reporter.demand {
+		a.reporter.demand = demand
+		a.reporter.hurry(now)
+	}
+}
+
+// AddSample tells the controllers the detection accuracy, from 0 to 1, that was just measured at a rate.
+func (a *Agent) AddSample(now time.Duration, rate Rate, accuracy float64) {
+	if math.IsNaN(accuracy) || math.IsInf(accuracy, 0) {
+		return
+	}
+	r := &a.reporter
+	if len(r.samples) == wire.MaxSamples {
+		r.samples = slices.Delete(r.samples, 0, 1)
+	}
+	r.samples = append(r.samples, wire.Sample{Rate: rate, Accuracy: accuracy, Age: now})
+	if now >= r.last+earliestReport {
+		r.hurry(now)
+	}
+}
+
+func (a *Agent) reportAt() time.Duration {
+	r := &a.reporter
+	at := min(r.due, max(r.starvedAt, r.last+starvedGap))
+	if a.incident.pending {
+		at = min(at, r.last+repeatRequestEvery)
+	}
+	return at
+}
+
+func (a *Agent) report(now time.Duration) {
+	r := &a.reporter
+	for i := range r.samples {
+		r.samples[i].Age = now - r.samples[i].Age
+	}
+	datagram := a.seal(now, 0, r.samples)
+	r.samples, r.last, r.due = r.samples[:0], now, now+latestReport
+	a.routes.send(a.config.Send, datagram, now-r.starvedAt)
+}
+
+func (a *Agent) answerChallenge(now time.Duration, from netip.AddrPort, nonce uint64) {
+	r := &a.reporter
+	if r.echoesAt-now >= echoBurst*shortestGap {
+		return
+	}
+	r.echoesAt = max(r.echoesAt, now) + shortestGap
+	a.config.Send(from, a.seal(now, nonce, nil))
+}
+
+func (a *Agent) seal(now time.Duration, echo uint64, samples []wire.Sample) []byte {
+	r := &a.reporter
+	// A report spends longer than a microsecond on its way, so the clock in it stays a lower bound.
+	r.clock = max(now, r.clock+time.Microsecond)
+	report := wire.Report{
+		Boot: a.config.Boot, Clock: r.clock, Echo: echo, Newest: a.terms.grant.Seq, Starved: now >= r.starvedAt,
+		Placement: a.routes.version, Demand: r.demand, Incident: a.incident.onWire(now), Samples: samples,
+	}
+	r.datagram = report.Append(r.datagram[:0], &a.config.Key)
+	return r.datagram
+}
