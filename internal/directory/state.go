@@ -93,7 +93,7 @@ func (s *State) Station(id uint32) *Station {
 // StationNamed finds a station by name, or returns nil.
 func (s *State) StationNamed(name string) *Station {
 	for _, station := range s.Stations {
-		if !station.Removed && station.Name == name {
+		if !station.Removed && Fold(station.Name) == Fold(name) {
 			return station
 		}
 	}

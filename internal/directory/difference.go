@@ -1,0 +1,92 @@
+package directory
+
+import (
+	"fmt"
+	"strings"
+
+	"example.com/tidegate/internal/inventory"
+)
+
+// Action is what a Difference does.
+type Action string
+
+// The actions.
+const (
+	Add    Action = "add"
+	Edit   Action = "change"
+	Remove Action = "remove"
+)
+
+// Difference is a change to one station, or to one of its cameras.
+type Difference struct {
+	Action  Action `json:"action" doc:"add, change or remove."`
+	Station string `json:"station"`
+	Camera  string `json:"camera,omitempty"`
+	Detail  string `json:"detail,omitempty"`
+}
+
+func (d Difference) String() string {
+	text := fmt.Sprintf("%s station %s", d.Action, d.Station)
+	if d.Camera != "" {
+		text = fmt.Sprintf("%s camera %s of %s", d.Action, d.Camera, d.Station)
+	}
+	if d.Detail != "" {
+		text += ": " + d.Detail
+	}
+	return text
+}
+
+type field struct {
+	name  string
+	value any
+}
+
+func stationFields(s inventory.Station) []field {
+	return []field{{"max_mbps", s.Max.Mbps()}, {"allow_pause", s.AllowPause}}
+}
+
+func cameraFields(c inventory.Camera) []field {
+	return []field{{"group", fmt.Sprintf("%q", c.Group)}, {"weight", c.Weight}, {"min_mbps", c.Min.Mbps()}, {"max_mbps", c.Max.Mbps()}}
+}
+
+// describe lists the fields that differ, or all of them if there are no old ones.
+func describe(old, fields []field) string {
+	var parts []string
+	for i, f := range fields {
+		switch {
+		case old == nil:
+			parts = append(parts, fmt.Sprintf("%s %v", f.name, f.value))
+		case old[i] != f:
+			parts = append(parts, fmt.Sprintf("%s %v -> %v", f.name, old[i].value, f.value))
+		}
+	}
+	return strings.Join(parts, ", ")
+}
+
+// compare lists the differences from old, whose Version is 0 if the station is new.
+func compare(old, station inventory.Station) []Difference {
+	var differences []Difference
+	note := func(action Action, camera, detail string) {
+		differences = append(differences, Difference{Action: action, Station: station.Name, Camera: camera, Detail: detail})
+	}
+	if old.Version == 0 {
+		note(Add, "", describe(nil, stationFields(station)))
+	} else if detail := describe(stationFields(old), stationFields(station)); detail != "" {
+		note(Edit, "", detail)
+	}
+	cameras := station.Cameras // both lists rise by id, and new cameras come last
+	for _, was := range old.Cameras {
+		if len(cameras) == 0 || cameras[0].ID != was.ID {
+			note(Remove, was.Name, "")
+			continue
+		}
+		if cameras[0] != was {
+			note(Edit, was.Name, describe(cameraFields(was), cameraFields(cameras[0])))
+		}
+		cameras = cameras[1:]
+	}
+	for _, camera := range cameras {
+		note(Add, camera.Name, describe(nil, cameraFields(camera)))
+	}
+	return differences
+}
