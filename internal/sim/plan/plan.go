@@ -1,0 +1,153 @@
+// Package plan is what the simulator's two drivers share: where the parts of a scenario stand, how they are
+// built, what its events do to the controller nodes, and how a finished run is checked and scored.
+//
+// Nodes and stations are indexes here. Their ids in the product are one higher.
+package plan
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+
+	"example.com/tidegate/internal/directory"
+	"example.com/tidegate/internal/inventory"
+	"example.com/tidegate/internal/record"
+	"example.com/tidegate/internal/sim/scenario"
+	"example.com/tidegate/internal/sim/world"
+	"example.com/tidegate/internal/wire"
+)
+
+// Policy is a way of setting cameras' rates.
+type Policy string
+
+// Tidegate and its peers.
+const (
+	Tidegate Policy = "tidegate"
+	Equal    Policy = "equal"
+	Weighted Policy = "weighted"
+	GCC      Policy = "gcc"
+)
+
+// Plan is a scenario laid out under one policy. It is plain data, from which any process can build its part.
+type Plan struct {
+	Scenario *scenario.Scenario
+	Policy   Policy
+	Secret   wire.Secret
+	Nodes    []Node // none under a peer's policy
+	Stations []Station
+}
+
+// Node is where a controller stands.
+type Node struct {
+	Name               string
+	Site               string // its station, if it stands on site
+	Control, Peer, API netip.AddrPort
+}
+
+// Station is where a station's cameras, link and meter stand.
+type Station struct {
+	Replicas []int      // the first should lead
+	LAN      netip.Addr // a loopback address of its own, so that its cameras do not use up the machine's ports
+	Outside  netip.Addr // from which its link reaches the nodes
+}
+
+// Layout gives out addresses.
+type Layout struct {
+	// NodeHosts share out the nodes, and StationHosts the stations. With no StationHosts, all is on one machine.
+	NodeHosts, StationHosts []netip.Addr
+	// FirstPort starts the PortsPerNode ports of each node on a host.
+	FirstPort uint16
+}
+
+// PortsPerNode counts a node's ports: for cameras, for peers and for the API.
+const PortsPerNode = 3
+
+// New lays a scenario out.
+func New(s *scenario.Scenario, policy Policy, secret wire.Secret, layout Layout) *Plan {
+	p := &Plan{Scenario: s, Policy: policy, Secret: secret, Stations: make([]Station, len(s.Stations))}
+	cameras := make([]int, len(layout.StationHosts))
+	for _, i := range largestFirst(s) {
+		lan := netip.AddrFrom4([4]byte{127, byte(1 + i>>16), byte(i >> 8), byte(i)})
+		p.Stations[i] = Station{LAN: lan, Outside: lan}
+		if len(cameras) > 0 {
+			host := slices.Index(cameras, slices.Min(cameras))
+			cameras[host] += s.Stations[i].Cameras()
+			p.Stations[i].Outside = layout.StationHosts[host]
+		}
+	}
+	if policy == Tidegate {
+		p.addNodes(layout)
+		p.placeReplicas()
+	}
+	return p
+}
+
+func (p *Plan) addNodes(layout Layout) {
+	hosts := len(layout.NodeHosts)
+	for i, name := range p.Scenario.NodeNames() {
+		host, port := layout.NodeHosts[i%hosts], layout.FirstPort+uint16(i/hosts*PortsPerNode)
+		node := Node{
+			Name: name, Control: netip.AddrPortFrom(host, port), Peer: netip.AddrPortFrom(host, port+1),
+			API: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port+2),
+		}
+		if controllers := p.Scenario.Controllers; controllers.OnSite {
+			node.Site = p.Scenario.Stations[i/controllers.Replicas].Name
+		}
+		p.Nodes = append(p.Nodes, node)
+	}
+}
+
+// Directory is the cluster's first state.
+func (p *Plan) Directory() *directory.State {
+	cluster := directory.Cluster{Replicas: p.Scenario.Controllers.Replicas}
+	for i, node := range p.Nodes {
+		cluster.Nodes = append(cluster.Nodes, directory.Node{
+			ID: ID(i), Name: node.Name, Site: node.Site, Peer: node.Peer.String(), Control: node.Control,
+		})
+		if i < cluster.Replicas {
+			cluster.Members = append(cluster.Members, ID(i))
+		}
+	}
+	stations := make([]inventory.Station, len(p.Stations))
+	for i := range stations {
+		stations[i] = world.Inventory(p.Scenario, i)
+	}
+	return directory.Found(cluster, stations, func(station inventory.Station) (ids []uint32) {
+		for _, node := range p.Stations[Index(station.ID)].Replicas {
+			ids = append(ids, ID(node))
+		}
+		return ids
+	})
+}
+
+// Manifest describes the run to the checker.
+func (p *Plan) Manifest() record.Manifest {
+	manifest := record.Manifest{Scope: record.NoPromises, Duration: p.Scenario.Duration}
+	if p.Policy == Tidegate {
+		manifest.Scope = record.AllPromises
+	}
+	for i := range p.Stations {
+		spec := &p.Scenario.Stations[i]
+		station := record.Station{ID: ID(i), Name: spec.Name, Max: int32(spec.Link.Max), Cameras: spec.Cameras()}
+		for _, node := range p.Stations[i].Replicas {
+			station.Replicas = append(station.Replicas, p.Nodes[node].Name)
+		}
+		manifest.Stations = append(manifest.Stations, station)
+	}
+	return manifest
+}
+
+// ID is the product's id of the node or station with this index.
+func ID(index int) uint32 { return uint32(index + 1) }
+
+// Index reverses ID.
+func Index(id uint32) int { return int(id) - 1 }
+
+// UnmarshalText accepts only the known policies.
+func (p *Policy) UnmarshalText(text []byte) error {
+	known := []Policy{Tidegate, Equal, Weighted, GCC}
+	if *p = Policy(text); !slices.Contains(known, *p) {
+		return fmt.Errorf("unknown policy %q; choose one of %v", text, known)
+	}
+	return nil
+}
