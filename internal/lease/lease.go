@@ -49,6 +49,24 @@ const Rungs = 6
 // Ladder is a camera's rate at each of a station's capacity levels, highest first. The zero Ladder is no grant.
 type Ladder [Rungs]Rate
 
+// Under is the camera's rate when its station is limited to limit. Levels are the station's sums of each rung, and
+// floors its sum with every camera at the floor. Straight lines join the rungs, so the cameras' rates sum to limit.
+func (l *Ladder) Under(limit Rate, levels Ladder, floors Rate) Rate {
+	if limit >= levels[0] {
+		return l[0]
+	}
+	for rung, high := range l {
+		low, lowLevel := Floor, floors
+		if rung+1 < Rungs {
+			low, lowLevel = l[rung+1], levels[rung+1]
+		}
+		if limit >= lowLevel { // and below levels[rung], so the two differ
+			return low + Rate(int64(high-low)*int64(limit-lowLevel)/int64(levels[rung]-lowLevel))
+		}
+	}
+	return Floor
+}
+
 // Lives is how long each rung lasts. A lower rung lasts at least as long as the one above it.
 type Lives [Rungs]time.Duration
 

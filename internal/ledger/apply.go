@@ -33,7 +33,7 @@ func (l *Ledger) Apply(seq lease.Seq, e *Entry) error {
 	}
 	l.Departed = slices.DeleteFunc(l.Departed, func(a Account) bool { return a.lapsed(e.Time) })
 	l.Entries++
-	l.Seq, l.Time, l.Lives, l.Estimate, l.Committed = seq, e.Time, e.Lives, e.Estimate, committed
+	l.Seq, l.Time, l.Lives, l.Estimate, l.Committed, l.Note = seq, e.Time, e.Lives, e.Estimate, committed, e.Note
 	if e.Inventory != nil {
 		l.adopt(*e.Inventory)
 		l.Partial = e.Partial

@@ -28,9 +28,19 @@ type Terms struct {
 	Time      time.Duration
 	Lives     lease.Lives
 	Estimate  lease.Rate
+	Note      Note
 	Incidents []IncidentChange
 	Inventory *inventory.Station // replaces the ledger's, after the entry's other changes
 	Partial   bool               // see Ledger.Partial
+}
+
+// Note is what the leader meant by an entry. No rule depends on it; it lets any replica explain a rate.
+type Note struct {
+	_      struct{}   `cbor:",toarray"`
+	Fill   lease.Rate // what the top rungs were meant to sum to
+	Limit  lease.Rate // the brake, or 0
+	Price  float32    // weighted accuracy that one more Mbit/s would buy
+	Paused []uint32   // camera ids, rising
 }
 
 // LadderChange gives a camera another ladder, or with the zero Ladder stops renewing its lease.

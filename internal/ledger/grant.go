@@ -9,8 +9,8 @@ type Wish struct {
 }
 
 // Grant fills e.Ladders with as much of each slot's wish as the rules allow at e.Time under e.Estimate, leaving
-// reserve untouched. The wishes themselves must fit the estimate. It reports whether a First wish was cut short.
-func (l *Ledger) Grant(e *Entry, wishes []Wish, reserve lease.Rate) (firstWaits bool) {
+// reserve untouched. The wishes themselves must fit the estimate.
+func (l *Ledger) Grant(e *Entry, wishes []Wish, reserve lease.Rate) {
 	held, _ := l.departedHeld(e.Time)
 	rung := l.HighestRung(e.Time)
 	var first, others share
@@ -39,7 +39,6 @@ func (l *Ledger) Grant(e *Entry, wishes []Wish, reserve lease.Rate) (firstWaits 
 		default:
 			limit += others.of(need)
 		}
-		firstWaits = firstWaits || wish.First && limit < wish.Ladder[0]
 		ladder := wish.Ladder
 		for i := 0; i < lease.Rungs && ladder[i] > limit; i++ {
 			ladder[i] = limit
@@ -48,7 +47,6 @@ func (l *Ledger) Grant(e *Entry, wishes []Wish, reserve lease.Rate) (firstWaits 
 			e.Ladders = append(e.Ladders, LadderChange{Slot: slot, Ladder: ladder})
 		}
 	}
-	return firstWaits
 }
 
 // share divides free bandwidth in proportion to need.

@@ -21,6 +21,7 @@ type Ledger struct {
 
 	Estimate  lease.Rate // at least Floors
 	Committed lease.Rate // the greater of Estimate and all that is held
+	Note      Note
 
 	Inventory inventory.Station
 	Partial   bool      // Inventory lacks cameras of its version whose floors are not yet reserved
@@ -56,9 +57,20 @@ type Incident struct {
 // Active reports whether the camera has incident weight at a time.
 func (i Incident) Active(at time.Duration) bool { return at < max(i.Until, i.OrderedUntil) }
 
-// Floors is the bandwidth that cameras may use with no grant.
-func (l *Ledger) Floors() lease.Rate {
-	return lease.Floor * lease.Rate(len(l.Accounts)+len(l.Departed))
+// Floors is the bandwidth that cameras may use at a time with no grant.
+func (l *Ledger) Floors(at time.Duration) lease.Rate {
+	_, departed := l.departedHeld(at)
+	return lease.Floor * lease.Rate(len(l.Accounts)+departed)
+}
+
+// Levels sums the newest grants at each rung, with the floor for a camera that has none.
+func (l *Ledger) Levels() (levels lease.Ladder) {
+	for slot := range l.Accounts {
+		for rung, rate := range &l.Accounts[slot].Ladder {
+			levels[rung] += max(rate, lease.Floor)
+		}
+	}
+	return levels
 }
 
 // Slot finds a camera in Accounts.

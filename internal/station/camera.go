@@ -1,0 +1,101 @@
+package station
+
+import (
+	"time"
+
+	"example.com/tidegate/internal/inventory"
+	"example.com/tidegate/internal/lease"
+	"example.com/tidegate/internal/wire"
+)
+
+const (
+	// silence is how long a camera may go unheard before its lease is no longer renewed.
+	silence = 2500 * time.Millisecond
+	// challengeLife is how long a challenge counts as fresh.
+	challengeLife = 2 * time.Second
+)
+
+// camera is what one replica knows of a camera beyond the ledger. All of it can be heard again.
+type camera struct {
+	inventory.Camera
+	slot int
+	key  wire.Key
+
+	nonce      uint64 // of the open challenge, or 0
+	challenged time.Duration
+
+	boot    uint64 // 0 until one has echoed a challenge
+	clock   clockBound
+	latest  time.Duration // the Clock of its newest report
+	route   wire.Route
+	heard   time.Duration // or when it was enrolled
+	newest  lease.Seq
+	demand  lease.Rate
+	request request
+
+	stamp     time.Duration // its clock bound when the entry in flight was stamped
+	stampBoot uint64        // the boot of stamp, or 0 for no grant
+
+	service service
+	bid     bid
+	pause   pause
+}
+
+// clockBound is a lower bound on a camera's clock: it showed at least camera when the node's showed local.
+type clockBound struct{ camera, local time.Duration }
+
+// at ages the bound, as if the node's clock ran fast and the camera's slow.
+func (b clockBound) at(now time.Duration) time.Duration {
+	return b.camera + lease.LessDrift(lease.LessDrift(now-b.local))
+}
+
+func (c *camera) silent(now time.Duration) bool { return c.Revoked || now-c.heard > silence }
+
+// reachable reports whether a datagram can be addressed to the camera's present boot, as far as is known.
+func (c *camera) reachable(now time.Duration) bool { return c.boot != 0 && !c.silent(now) }
+
+// takeReport takes an authentic report, which may still be a replay.
+func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, r *wire.Report) {
+	if r.Boot != c.boot {
+		if !c.adopt(now, r) {
+			s.challenge(now, c, from, r.Boot)
+			return
+		}
+	} else if r.Clock <= c.latest {
+		return
+	}
+	delay := c.clock.at(now) - r.Clock
+	if delay <= 0 {
+		c.clock, delay = clockBound{r.Clock, now}, 0
+	}
+	s.estimator.ReportDelay(now, delay)
+	s.brake.news = true
+	s.watchService(now, c, from, r.Starved, now-delay)
+	c.latest, c.route, c.heard, c.newest = r.Clock, from, now, r.Newest
+	c.demand = min(max(r.Demand, lease.Floor), lease.Ceiling)
+	s.takeRequest(now, c, r.Incident)
+	if !s.shedding {
+		for _, sample := range r.Samples {
+			c.bid.learner.Observe(now-sample.Age, sample.Rate, sample.Accuracy)
+		}
+	}
+}
+
+// adopt takes the report's boot as the camera's present one, if the report echoes a fresh challenge.
+func (c *camera) adopt(now time.Duration, r *wire.Report) bool {
+	if c.nonce == 0 || r.Echo != c.nonce || now-c.challenged > challengeLife {
+		return false
+	}
+	c.nonce, c.boot, c.clock = 0, r.Boot, clockBound{r.Clock, now}
+	c.route, c.request = wire.Route{}, request{listed: c.request.listed}
+	return true
+}
+
+// challenge keeps one nonce for all boots, so that replays of an old boot cannot void the real one's challenge.
+func (s *Station) challenge(now time.Duration, c *camera, to wire.Route, boot uint64) {
+	if c.nonce == 0 || now-c.challenged > challengeLife {
+		c.nonce, c.challenged = s.config.Random.Uint64()|1, now
+	}
+	message := wire.Challenge{Boot: boot, Nonce: c.nonce}
+	s.send(to, message.Append(s.datagram[:0], &c.key))
+}

@@ -1,0 +1,128 @@
+package station
+
+import (
+	"slices"
+	"time"
+
+	"example.com/tidegate/internal/actor"
+	"example.com/tidegate/internal/lease"
+	"example.com/tidegate/internal/ledger"
+	"example.com/tidegate/internal/wire"
+)
+
+const (
+	// answerWithin is the promise to a camera that asks for priority.
+	answerWithin = 500 * time.Millisecond
+	// refuseAfter leaves a 150 ms round trip before the agent refuses the request itself.
+	refuseAfter = 320 * time.Millisecond
+	// refuseEvery repeats a refusal, which may be lost.
+	refuseEvery = 25 * time.Millisecond
+	// LongestIncident ends an incident that nobody prolongs.
+	LongestIncident = 24 * time.Hour
+)
+
+// request is a camera's own incident request. Its times are on the node's clock, late by the trip up the link.
+type request struct {
+	id       uint32 // 0 for none
+	asked    time.Duration
+	until    time.Duration
+	refuseAt time.Duration
+	answered bool
+	refused  bool       // by this replica
+	listed   bool       // the camera is in Station.waiting
+	heading  lease.Rate // the camera's wish in the newest draft
+}
+
+func (s *Station) takeRequest(now time.Duration, c *camera, incident wire.Incident) {
+	r := &c.request
+	if incident.ID != r.id {
+		*r = request{id: incident.ID, asked: now - incident.Age, listed: r.listed, heading: r.heading}
+		r.refuseAt = r.asked + refuseAfter
+		if incident.ID != 0 {
+			s.counts.Requests++
+			s.epoch.hurry(now)
+		}
+	}
+	r.until, r.answered = now+min(incident.Remaining, LongestIncident), incident.Answered
+	if r.id == 0 || r.answered {
+		return
+	}
+	r.until = max(r.until, r.asked+answerWithin) // even the briefest incident gets its grant
+	if !r.listed {
+		r.listed, s.waiting = true, append(s.waiting, c)
+	}
+}
+
+// advanceRequests refuses the requests that seem to have no answer in time. The camera heeds only the first answer.
+func (s *Station) advanceRequests(now time.Duration) time.Duration {
+	if len(s.waiting) == 0 {
+		return actor.Never
+	}
+	s.waiting = slices.DeleteFunc(s.waiting, func(c *camera) bool {
+		r := &c.request
+		r.listed = r.id != 0 && !r.answered && now < r.asked+answerWithin
+		return !r.listed
+	})
+	next := s.watchRequests(now)
+	for _, c := range s.waiting {
+		if now >= c.request.refuseAt {
+			s.refuse(c)
+			c.request.refuseAt = now + refuseEvery
+		}
+		next = min(next, c.request.refuseAt)
+	}
+	return next
+}
+
+func (s *Station) refuse(c *camera) {
+	refusal := wire.Refusal{Boot: c.boot, Request: c.request.id, Reason: wire.ReasonNoLeader}
+	switch {
+	case s.committed(c):
+		refusal.Reason = wire.ReasonUndelivered
+	case s.leaderKnown:
+		refusal.Reason = wire.ReasonNotCommitted
+	}
+	if !c.request.refused {
+		c.request.refused = true
+		s.counts.Refusals++
+	}
+	s.send(c.route, refusal.Append(s.datagram[:0], &c.key))
+}
+
+// committed reports whether the camera's request is in the ledger.
+func (s *Station) committed(c *camera) bool {
+	incident := &s.ledger.Accounts[c.slot].Incident
+	return incident.Boot == c.boot && incident.Request == c.request.id
+}
+
+// draftIncidents puts cameras' requests and operators' orders in e, and notes who has incident weight under it.
+// The ledger stands for a camera that this replica has not heard, so an incident outlives a failover.
+func (s *Station) draftIncidents(now time.Duration, e *ledger.Entry) {
+	ordered := s.draftOrders(e.Time)
+	for slot, c := range s.cameras {
+		before := s.ledger.Accounts[slot].Incident
+		incident := before
+		if c.boot != 0 {
+			c.amend(&incident, e.Time, c.request.until-now)
+		}
+		if until, found := ordered[c.ID]; found {
+			incident.OrderedUntil = until
+		}
+		if incident != before {
+			e.Incidents = append(e.Incidents, ledger.IncidentChange{Slot: slot, Incident: incident})
+		}
+		c.bid.incident = incident.Active(e.Time)
+	}
+}
+
+// amend makes the ledger's incident agree with the camera's request, give or take the jitter of its reports.
+func (c *camera) amend(incident *ledger.Incident, at, remaining time.Duration) {
+	switch {
+	case c.request.id == 0 || remaining <= 0:
+		if at < incident.Until {
+			incident.Until = at
+		}
+	case incident.Boot != c.boot || incident.Request != c.request.id || (at+remaining-incident.Until).Abs() > Epoch:
+		incident.Boot, incident.Request, incident.Until = c.boot, c.request.id, at+remaining
+	}
+}
