@@ -39,7 +39,7 @@ func (s *Station) Apply(now time.Duration, seq lease.Seq, data []byte) {
 		return
 	}
 	if s.config.Recorder != nil {
-		s.config.Recorder.Committed(s.epoch.stamped, now, entry, &s.ledger)
+		s.config.Recorder.Committed(s.epoch.stamped, &s.ledger)
 	}
 	s.sendGrants(now, levels)
 	s.answerOrders()

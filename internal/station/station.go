@@ -34,7 +34,7 @@ type Recorder interface {
 	// TookOver is called when the replica starts to lead.
 	TookOver(now time.Duration, l *ledger.Ledger)
 	// Committed is called when the leader has applied its own entry, before any grant of it is sent.
-	Committed(stamped, now time.Duration, e *ledger.Entry, l *ledger.Ledger)
+	Committed(stamped time.Duration, l *ledger.Ledger)
 }
 
 // Config is what a station is made from.
