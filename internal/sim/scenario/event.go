@@ -1,6 +1,9 @@
 package scenario
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // Action is what an event does, as the file spells it.
 type Action string
@@ -18,6 +21,7 @@ const (
 	Reboot    Action = "reboot"
 	Mangle    Action = "mangle"
 	Blind     Action = "blind"
+	Freeze    Action = "freeze" // the cameras stop running, but keep their memory and their clocks run on
 )
 
 // Disk is the state of a killed node's disk when it restarts.
@@ -92,3 +96,15 @@ type SceneChange struct {
 
 // Until is when the event is over.
 func (e *Event) Until() time.Duration { return e.At + e.For }
+
+// With returns the scenes with the values that change gives. Any value of a smooth curve replaces a measured one.
+func (s Scenes) With(change SceneChange) Scenes {
+	if cmp.Or(change.Top, change.HalfMbps, change.Steep) != nil {
+		s.Curve = nil
+	}
+	s.DemandMbps = *cmp.Or(change.DemandMbps, &s.DemandMbps)
+	s.Top = *cmp.Or(change.Top, &s.Top)
+	s.HalfMbps = *cmp.Or(change.HalfMbps, &s.HalfMbps)
+	s.Steep = *cmp.Or(change.Steep, &s.Steep)
+	return s
+}

@@ -36,6 +36,7 @@ type HostTally struct {
 	LongestOver                time.Duration
 	Reversals                  int64
 	LongestLapse, Unleased     time.Duration
+	Paused, NeedlessPause      time.Duration
 	Requests, Granted, Refused int
 	Answers                    Histogram
 }
@@ -167,10 +168,25 @@ func (h *Host) count(c *hosted, phase *world.Phase, end time.Duration) {
 			h.tally.Reversals++
 		}
 	}
+	if phase.Powered && c.Rate == 0 {
+		h.countPause(c.since, end)
+	}
 	reachable, span := phase.Powered && !phase.Muted, h.grid.scoredPart(c.since, end)
 	c.lapse.add(reachable && c.Lapsed, span)
 	if reachable && c.Unleased {
 		h.tally.Unleased += span
+	}
+}
+
+// countPause counts a camera's time paused, and the part of it when the floors fitted with a tenth to spare.
+func (h *Host) countPause(from, to time.Duration) {
+	floors := float64(len(h.cameras)) * lease.Floor.Mbps()
+	for ; from < to; from += Tick {
+		span := h.grid.scoredPart(from, min(from+Tick, to))
+		h.tally.Paused += span
+		if h.truth.Link.TrueMbps(from) >= overShare*floors {
+			h.tally.NeedlessPause += span
+		}
 	}
 }
 

@@ -99,7 +99,7 @@ func (c *Camera) scenes(events []Event, end time.Duration) []Scene {
 	}
 	for _, event := range events {
 		if event.Do == scenario.Scene {
-			from := changed(c.Group.Scenes, event.Scene)
+			from := c.Group.Scenes.With(event.Scene)
 			scenes = append(scenes, drawScene(c.dice.nth(forEventScene, event.number), event.At, from, c.Group.SampleBias))
 		}
 	}

@@ -1,7 +1,6 @@
 package world
 
 import (
-	"cmp"
 	"math"
 	"sort"
 	"time"
@@ -30,18 +29,6 @@ func drawScene(d dice, start time.Duration, from scenario.Scenes, biasSigma floa
 		steep:      d.uniform(from.Steep),
 		sampleBias: d.normal() * biasSigma,
 	}
-}
-
-// changed returns a group's scenes with the values that an event gives.
-func changed(from scenario.Scenes, change scenario.SceneChange) scenario.Scenes {
-	if cmp.Or(change.Top, change.HalfMbps, change.Steep) != nil {
-		from.Curve = nil
-	}
-	from.DemandMbps = *cmp.Or(change.DemandMbps, &from.DemandMbps)
-	from.Top = *cmp.Or(change.Top, &from.Top)
-	from.HalfMbps = *cmp.Or(change.HalfMbps, &from.HalfMbps)
-	from.Steep = *cmp.Or(change.Steep, &from.Steep)
-	return from
 }
 
 // Accuracy is the true accuracy of video encoded at rate.
