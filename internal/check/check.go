@@ -150,7 +150,9 @@ func (j *judges) visit(log *record.Log, r record.Record) error {
 	case *record.Takeover:
 		j.ledger.takeover(log, r)
 	case *record.Mute:
-		j.incidents.mute(r)
+		j.incidents.muted.set(r.Camera, r.At, r.Muted)
+	case *record.Freeze:
+		j.incidents.frozen.set(r.Camera, r.At, r.Frozen)
 	case *record.Path:
 		j.incidents.path(r)
 	case *record.Request:

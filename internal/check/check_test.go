@@ -85,7 +85,7 @@ func TestReissue(t *testing.T) {
 		"clocks may differ by their error": {tell: func(s *story) {
 			s.clockError = 2 * ms
 			grant := s.deliver(s.commit(5100*ms, 10000, 4000, 4000))
-			grant.At, grant.Expiries[0] = 5098*ms, 5452*ms
+			grant.At, grant.Expiries = 5098*ms, [record.Rungs]time.Duration{5452 * ms}
 		}},
 		"clocks may differ by no more": {func(s *story) {
 			s.clockError = 2 * ms
@@ -189,6 +189,10 @@ func TestIncident(t *testing.T) {
 		"cut short by the run's end": {tell: func(s *story) { s.camera(&record.Request{At: storyEnd - 400*ms, Camera: 1, ID: 1}) }},
 		"cut short by a power cut": {tell: func(s *story) {
 			s.camera(&record.Request{At: 9000 * ms, Camera: 1, ID: 1}, &record.Power{At: 9400 * ms, Camera: 1})
+		}},
+		"delayed by a freeze": {tell: func(s *story) {
+			s.ask(9000*ms, 900*ms, record.RefusedByAgent, "")
+			s.camera(&record.Freeze{At: 9400 * ms, Camera: 1, Frozen: true}, &record.Freeze{At: 9900 * ms, Camera: 1})
 		}},
 		"answered twice": {func(s *story) {
 			granted(s)

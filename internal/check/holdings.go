@@ -19,7 +19,7 @@ func (h *holdings) at(now time.Duration) int32 {
 		expired++
 	}
 	if expired > 0 {
-		*h = append(list[:0], list[expired:]...)
+		*h = list[:copy(list, list[expired:])]
 	}
 	if len(*h) == 0 {
 		return 0

@@ -20,7 +20,8 @@ type incidentJudge struct {
 	*tally
 	open     map[requestID]*request
 	refusals []*request // by the agent, or for lack of a leader
-	muted    map[uint32]*spans
+	muted    cameraSpans
+	frozen   cameraSpans
 	badPath  spans
 	pathAt   time.Duration
 	hasPath  bool
@@ -37,7 +38,7 @@ type request struct {
 }
 
 func newIncidentJudge(t *tally) *incidentJudge {
-	return &incidentJudge{tally: t, open: map[requestID]*request{}, muted: map[uint32]*spans{}}
+	return &incidentJudge{tally: t, open: map[requestID]*request{}, muted: cameraSpans{}, frozen: cameraSpans{}}
 }
 
 func (j *incidentJudge) request(r *record.Request) {
@@ -98,14 +99,15 @@ func (j *incidentJudge) closeAll(at time.Duration, chosen func(requestID) bool) 
 // close judges a request whose camera ran until a time.
 func (j *incidentJudge) close(q *request, ranUntil time.Duration) {
 	delete(j.open, q.requestID)
-	if !q.answered && ranUntil <= q.at+answerLimit {
+	due := q.at + answerLimit
+	if (!q.answered || q.answer.At > due) && (ranUntil <= due || j.frozen[q.camera].touches(span{q.at, due})) {
 		return
 	}
 	j.checked++
 	switch answer := q.answer; {
 	case !q.answered:
 		j.breach(q.at, "camera %d's request %d was never answered", q.camera, q.id)
-	case answer.At > q.at+answerLimit:
+	case answer.At > due:
 		j.breach(q.at, "camera %d's request %d was answered after %s", q.camera, q.id, answer.At-q.at)
 	case answer.Outcome == record.Granted:
 		if !q.granted {
@@ -117,13 +119,6 @@ func (j *incidentJudge) close(q *request, ranUntil time.Duration) {
 	case answer.Outcome != record.Refused || answer.Reason == record.NoLeader:
 		j.refusals = append(j.refusals, q)
 	}
-}
-
-func (j *incidentJudge) mute(r *record.Mute) {
-	if j.muted[r.Camera] == nil {
-		j.muted[r.Camera] = new(spans)
-	}
-	j.muted[r.Camera].set(r.At, r.Muted)
 }
 
 func (j *incidentJudge) path(r *record.Path) {
@@ -138,7 +133,7 @@ func (j *incidentJudge) path(r *record.Path) {
 func (j *incidentJudge) finish(replicas *group) {
 	for _, q := range j.refusals {
 		waited := span{q.at, q.answer.At}
-		if muted := j.muted[q.camera]; muted != nil && muted.touches(waited) || j.badPath.touches(waited) {
+		if j.muted[q.camera].touches(waited) || j.frozen[q.camera].touches(waited) || j.badPath.touches(waited) {
 			continue
 		}
 		if q.answer.Outcome != record.Refused {

@@ -32,3 +32,12 @@ func (s spans) covers(when span) bool {
 func (s spans) touches(when span) bool {
 	return slices.ContainsFunc(s, func(have span) bool { return have.from <= when.to && when.from <= have.to })
 }
+
+// cameraSpans is spans for each camera.
+type cameraSpans map[uint32]spans
+
+func (c cameraSpans) set(camera uint32, at time.Duration, so bool) {
+	times := c[camera]
+	times.set(at, so)
+	c[camera] = times
+}

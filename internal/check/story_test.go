@@ -56,7 +56,7 @@ func (s *story) node(state record.Node)          { s.nodes = append(s.nodes, &st
 func (s *story) camera(records ...record.Record) { s.cameras = append(s.cameras, records...) }
 
 // takeOver starts a term whose ledger holds the leases of one entry, or nothing.
-func (s *story) takeOver(node string, at time.Duration, last *record.Entry) *record.Takeover {
+func (s *story) takeOver(node string, at time.Duration, last *record.Entry) {
 	takeover := &record.Takeover{At: at}
 	if last != nil {
 		takeover.Clock, takeover.Estimate, takeover.Max, takeover.Shares = last.Clock, last.Estimate, last.Max, last.Shares
@@ -69,7 +69,6 @@ func (s *story) takeOver(node string, at time.Duration, last *record.Entry) *rec
 	s.leader = node
 	s.seq.Term++
 	s.ledgers[node] = append(s.ledgers[node], takeover)
-	return takeover
 }
 
 // commit records an entry whose short rungs are the given rates, and whose long rungs are 1 Mbit/s.

@@ -8,6 +8,7 @@ type kind byte
 const (
 	kindPower kind = iota
 	kindMute
+	kindFreeze
 	kindGrant
 	kindBrake
 	kindRequest
@@ -22,16 +23,17 @@ const (
 	kinds
 )
 
-var kindNames = [kinds]string{"power", "mute", "grant", "brake", "request", "answer", "packets", "path", "entry",
-	"takeover", "node", "replicas", "end"}
+var kindNames = [kinds]string{"power", "mute", "freeze", "grant", "brake", "request", "answer", "packets", "path",
+	"entry", "takeover", "node", "replicas", "end"}
 
 func blankRecords() [kinds]Record {
-	return [kinds]Record{new(Power), new(Mute), new(Grant), new(Brake), new(Request), new(Answer), new(Packets),
-		new(Path), new(Entry), new(Takeover), new(Node), new(Replicas), new(End)}
+	return [kinds]Record{new(Power), new(Mute), new(Freeze), new(Grant), new(Brake), new(Request), new(Answer),
+		new(Packets), new(Path), new(Entry), new(Takeover), new(Node), new(Replicas), new(End)}
 }
 
 func (*Power) kind() kind    { return kindPower }
 func (*Mute) kind() kind     { return kindMute }
+func (*Freeze) kind() kind   { return kindFreeze }
 func (*Grant) kind() kind    { return kindGrant }
 func (*Brake) kind() kind    { return kindBrake }
 func (*Request) kind() kind  { return kindRequest }
@@ -54,6 +56,12 @@ func (r *Mute) code(c *codec) {
 	c.at(&r.At)
 	number(c, &r.Camera, 0)
 	c.flag(&r.Muted)
+}
+
+func (r *Freeze) code(c *codec) {
+	c.at(&r.At)
+	number(c, &r.Camera, 0)
+	c.flag(&r.Frozen)
 }
 
 func (r *Grant) code(c *codec) {

@@ -39,6 +39,13 @@ type Mute struct {
 	Muted  bool          `json:"muted"`
 }
 
+// Freeze says that a camera's software was stopped, with its memory and clock intact, or runs again.
+type Freeze struct {
+	At     time.Duration `json:"at_ns"`
+	Camera uint32        `json:"camera"`
+	Frozen bool          `json:"frozen"`
+}
+
 // Grant is an authentic grant that reached a camera: each one that names its present boot, and any other that the
 // camera applied. A duplicate of the grant in force is not Applied.
 type Grant struct {
@@ -189,6 +196,9 @@ func (r *Power) Time() time.Duration { return r.At }
 
 // Time implements Record.
 func (r *Mute) Time() time.Duration { return r.At }
+
+// Time implements Record.
+func (r *Freeze) Time() time.Duration { return r.At }
 
 // Time implements Record.
 func (r *Grant) Time() time.Duration { return r.At }

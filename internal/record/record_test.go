@@ -28,6 +28,7 @@ func samples(origin time.Duration) []Record {
 	return []Record{
 		&Power{At: origin + 1, Camera: 1, On: true},
 		&Mute{At: origin + 2, Camera: 1, Muted: true},
+		&Freeze{At: origin + 2, Camera: 1, Frozen: true},
 		&Grant{At: origin + 3, Camera: 1, Seq: seq, Rates: rates, Expiries: expiries, Applied: true, Request: 4, Heading: 8000},
 		&Grant{At: origin + 2, Camera: 70000, Expiries: expiries},
 		&Brake{At: origin + 4, Camera: 1, Limit: 90000, Pause: true},
@@ -83,7 +84,7 @@ func TestRecordsComeBackOnTheRunsClock(t *testing.T) {
 
 func TestATornTailLosesOnlyItsBlock(t *testing.T) {
 	log := sampleLog(t, 0)
-	for size := range len(log) {
+	for size := range log {
 		if _, err := readSamples(t, log[:size], 0); !errors.Is(err, io.EOF) {
 			t.Fatalf("cut to %d bytes: %v", size, err)
 		}

@@ -74,7 +74,7 @@ func (m Machine) WriteClock(clock Clock) error {
 // Nodes starts the driver's log, of Node and Replicas records.
 func (m Machine) Nodes() (*Writer, error) { return m.create(nodesFile) }
 
-// Cameras starts a station's camera log, of Power, Mute, Grant, Brake, Request and Answer records.
+// Cameras starts a station's camera log, of Power, Mute, Freeze, Grant, Brake, Request and Answer records.
 func (m Machine) Cameras(station uint32) (*Writer, error) {
 	return m.create(path.Join(stationFolder(station), camerasFile))
 }
