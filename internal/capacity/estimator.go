@@ -1,4 +1,7 @@
 // Package capacity estimates what a station's uplink can carry, and advises how full to run it.
+//
+// The work is split where the data is. A Tracker, in the meter, sees every few milliseconds of arrivals and reports the
+// rate that should be sent. An Estimator, in each replica, turns that into grants' terms, and stands in for a silent meter.
 package capacity
 
 import (
@@ -27,29 +30,97 @@ type Advice struct {
 	Delivered   lease.Rate    // what reaches the far end
 }
 
+const (
+	// meterPatience is how long a meter may be silent before cameras' reports stand in for it.
+	meterPatience = 400 * time.Millisecond
+	// slack is how far the ledger's estimate stands above the fill, so that bits can move between cameras at once.
+	slack = 0.05
+	// urgentCut is the least cut below the grants that cannot wait for the next ones.
+	urgentCut = 0.03
+	// pausePatience is how long the floors must swamp the link before any camera is paused.
+	pausePatience = 80 * time.Millisecond
+)
+
 // Estimator follows one station's link. Every replica runs one, so that any can brake or take over.
 type Estimator struct {
-	load Load
+	load    Load
+	report  Report
+	heard   time.Duration
+	metered bool // a report has come
+
+	usage    usage
+	fallback fallback
+
+	swampedSince time.Duration
+	swamped      bool
+	pausing      bool
 }
 
 // New returns an estimator that knows nothing yet. Call Offer before Advise.
-func New() *Estimator { return &Estimator{} }
+func New() *Estimator { return &Estimator{usage: usage{share: 1}} }
 
 // Meter takes the body of an authenticated datagram from the station's meter. Stale and malformed ones change nothing.
 // Call Advise afterwards, since the advice may have become urgent.
-func (e *Estimator) Meter(now time.Duration, body []byte) {}
+func (e *Estimator) Meter(now time.Duration, body []byte) {
+	report, ok := parseReport(body)
+	if !ok || e.metered && !report.after(&e.report) {
+		return
+	}
+	e.report, e.heard, e.metered = report, now, true
+	e.usage.observe(now, float64(report.Sent), min(float64(e.load.Allowed), e.allowance(report.Want)), e.load)
+	e.fallback.metered(now, e.allowance(report.Capacity), report.Queue)
+
+	short := e.allowance(report.Capacity) < float64(e.load.Floors)
+	swamped := short && report.Swamped
+	if swamped && !e.swamped {
+		e.swampedSince = now
+	}
+	e.swamped = swamped
+	e.pausing = short && e.pausing || swamped && now-e.swampedSince >= pausePatience
+}
 
 // ReportDelay takes how much longer a camera's report took than the quickest of its recent ones. That stands in for
 // a silent meter, where reports cross the uplink.
-func (e *Estimator) ReportDelay(now, aboveMin time.Duration) {}
+func (e *Estimator) ReportDelay(now, aboveMin time.Duration) { e.fallback.sample(now, aboveMin) }
 
 // Offer states the load. Every replica calls it when it applies an entry, and before the first.
-func (e *Estimator) Offer(now time.Duration, load Load) { e.load = load }
+func (e *Estimator) Offer(_ time.Duration, load Load) { e.load = load }
 
 // Follow tells a follower's estimator what the leader decided, with each entry that it applies.
-func (e *Estimator) Follow(now time.Duration, estimate, fill lease.Rate) {}
+func (e *Estimator) Follow(now time.Duration, _, fill lease.Rate) {
+	if e.silent(now) {
+		e.fallback.capacity = float64(fill)
+	}
+}
+
+func (e *Estimator) silent(now time.Duration) bool { return !e.metered || now-e.heard > meterPatience }
+
+// allowance is what cameras must be allowed for them to send at a rate.
+func (e *Estimator) allowance(sent lease.Rate) float64 { return float64(sent) / e.usage.share }
 
 // Advise says how to run the link now. It is cheap, and may be called at any time.
 func (e *Estimator) Advise(now time.Duration) Advice {
-	return Advice{Estimate: e.load.Max, Fill: e.load.Max / 2}
+	advice := Advice{MeterSilent: e.silent(now)}
+	var capacity, want float64
+	if advice.MeterSilent {
+		capacity, want, advice.Queue = e.fallback.advise(now, e.load)
+	} else {
+		capacity, want = e.allowance(e.report.Capacity), e.allowance(e.report.Want)
+		advice.Queue, advice.Delivered, advice.Pause = e.report.Queue, e.report.Delivered, e.pausing
+	}
+	// Draining is left to the brake, which is free to release. A lowered grant would have to be raised again.
+	fill := max(capacity, want)
+	advice.Fill = max(min(toRate(fill), e.load.Max), e.load.Floors)
+	advice.Estimate = max(min(toRate(fill*(1+slack)), e.load.Max), e.load.Floors)
+
+	limit := max(toRate(want), e.load.Floors)
+	if advice.Pause {
+		// Some cameras always send, or nothing would show that the link is back.
+		limit = max(toRate(want), e.load.Floors/20, lease.Floor)
+	}
+	if limit < max(advice.Fill, e.load.Allowed) {
+		advice.Limit = limit
+		advice.Urgent = float64(limit) < (1-urgentCut)*float64(e.load.Allowed)
+	}
+	return advice
 }

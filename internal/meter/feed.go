@@ -1,4 +1,3 @@
-// Package meter measures a link at the detectors' end and reports to the replicas of its station.
 package meter
 
 import (

@@ -1,0 +1,151 @@
+package capacity
+
+import (
+	"math"
+	"time"
+)
+
+// Inside this package, times are in seconds and rates in kbit/s, as floats.
+
+// Reading sums up a few milliseconds of arrivals.
+type Reading struct {
+	Packets, Bytes int
+	Lost           int           // packets that the senders' counters show to be missing
+	Last           time.Duration // when the last packet came
+	Delay          time.Duration // the mean one-way delay, plus an unknown offset that drifts
+	Speed          float64       // kbit/s at which packets came back to back; 0 if none did
+}
+
+const (
+	historyLength = 256 // readings
+	// jitterSpan is about the least time in which a path's delay swings through its whole range.
+	jitterSpan = 0.020
+	// leastError is the share by which any measured rate may be off.
+	leastError = 0.002
+)
+
+// point holds running totals up to one reading, so that any window costs one subtraction.
+type point struct {
+	at, delay            float64
+	kbit, lostKbit       float64
+	delaySum             float64 // over readings
+	speedSum, speedCount float64
+}
+
+// history is the latest readings that had packets.
+type history struct {
+	points [historyLength]point
+	count  int
+	// noise is about the range of the path's jitter. Bursts of a few large senders and a restless link add to it.
+	noise float64
+}
+
+// window is what happened over the latest readings.
+type window struct {
+	span          float64
+	arrived, lost float64 // rates
+	delay         float64 // the mean
+	rise          float64 // of the delay
+	speed         float64 // 0 unless enough readings showed one
+}
+
+// sent is the rate at which the window's packets were sent: over less time than they arrived in, if the delay rose.
+func (w window) sent() float64 { return (w.arrived + w.lost) / max(1-w.rise/w.span, 0.05) }
+
+func (h *history) back(n int) *point { return &h.points[(h.count-1-n)%historyLength] }
+
+// depth is the greatest n that back and last take.
+func (h *history) depth() int { return min(h.count, historyLength) - 1 }
+
+func (h *history) add(r Reading) {
+	var p point
+	if h.count > 0 {
+		p = *h.back(0)
+	}
+	kbit := float64(r.Bytes) * 8 / 1000
+	p.at, p.delay = max(r.Last.Seconds(), p.at+1e-6), r.Delay.Seconds()
+	p.kbit += kbit
+	p.lostKbit += kbit / float64(r.Packets) * float64(r.Lost)
+	p.delaySum += p.delay
+	if r.Speed > 0 {
+		p.speedSum += r.Speed
+		p.speedCount++
+	}
+	h.count++
+	*h.back(0) = p
+	h.measureNoise()
+}
+
+// measureNoise looks at how the delay bends, which a queue that fills or drains steadily does not. Single large bends
+// are clipped: they are events, not noise.
+func (h *history) measureNoise() {
+	n := h.readingsIn(jitterSpan)
+	if 2*n > h.depth() || n == 0 {
+		return
+	}
+	const rangePerBend, memory = 2.1, 300 // the first is right for uniform jitter
+	bend := rangePerBend * math.Abs(h.back(0).delay-2*h.back(n).delay+h.back(2*n).delay)
+	if h.count > memory/4 {
+		bend = min(bend, 3*h.noise+0.001)
+	}
+	h.noise += (bend - h.noise) / float64(min(h.count-2*n, memory))
+}
+
+// readingsIn is the fewest readings that cover a span, or all of them.
+func (h *history) readingsIn(span float64) int {
+	since := h.back(0).at - 0.95*span
+	low, high := min(1, h.depth()), h.depth()
+	for low < high {
+		if middle := (low + high) / 2; h.back(middle).at <= since {
+			high = middle
+		} else {
+			low = middle + 1
+		}
+	}
+	return low
+}
+
+// over sums up the latest span of time.
+func (h *history) over(span float64) window { return h.last(h.readingsIn(span)) }
+
+// last sums up the latest n readings, from 1 to depth.
+func (h *history) last(n int) window {
+	to, from := h.back(0), h.back(n)
+	span := to.at - from.at
+	w := window{
+		span: span, arrived: (to.kbit - from.kbit) / span, lost: (to.lostKbit - from.lostKbit) / span,
+		delay: (to.delaySum - from.delaySum) / float64(n), rise: to.delay - from.delay,
+	}
+	if count := to.speedCount - from.speedCount; 2*count >= float64(n) {
+		w.speed = (to.speedSum - from.speedSum) / count
+	}
+	return w
+}
+
+// measure is a rate, and the bounds that jitter leaves on it.
+type measure struct{ rate, low, high float64 }
+
+// steadiest measures a rate over the longest window, of at most limit readings, that agrees with every shorter one.
+// That is long and exact while the rate holds still, and short as soon as it moves by more than jitter can explain.
+func (h *history) steadiest(limit int, rateOf func(window) float64) measure {
+	m := measure{high: math.Inf(1)}
+	limit = min(limit, h.depth())
+	for n := 1; n <= limit; n = max(n+1, n*3/2) {
+		w := h.last(n)
+		rate := rateOf(w)
+		if rate == 0 {
+			continue
+		}
+		doubt := min(h.noise/max(w.span, jitterSpan)+leastError, 0.9)
+		low, high := max(m.low, rate/(1+doubt)), min(m.high, rate/(1-doubt))
+		if low > high {
+			break
+		}
+		m = measure{min(max(rate, low), high), low, high}
+	}
+	return m
+}
+
+func arrivalRate(w window) float64 { return w.arrived }
+
+func linkSpeed(w window) float64 { return w.speed }

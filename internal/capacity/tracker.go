@@ -1,0 +1,186 @@
+package capacity
+
+import (
+	"math"
+	"time"
+
+	"example.com/tidegate/internal/lease"
+)
+
+const (
+	// drainTime is the time over which the queue is steered back to its target. It must be well above the time that
+	// an order takes to show at the meter.
+	drainTime = 0.250
+	// deepestDrain bounds the cut below capacity, since a sharp cut makes the frames queued in cameras late.
+	deepestDrain = 0.25
+	// leastTarget is the queue that keeps a quiet link busy.
+	leastTarget = 0.003
+	// longestWindow is the most readings over which a rate is averaged.
+	longestWindow = 63
+	// boldestStep bounds what is asked for, as a multiple of the most that was seen to arrive.
+	boldestStep = 1.7
+
+	reportEvery = 50 * time.Millisecond
+	// news is the change of Want that is reported at once.
+	news = 0.025
+)
+
+// Tracker works out from a meter's readings what the link can carry, and what should be sent to keep a small queue
+// standing. While one stands, the link is never idle and what arrives is its capacity.
+type Tracker struct {
+	history history
+	now     float64
+
+	base   float64 // the delay with no queue
+	queue  float64
+	queued int // readings in a row with a queue
+
+	capacity   float64
+	speed      measure // of the wire, from the packets' spacing; its rate is 0 if unknown
+	hidden     float64 // speed less capacity: others' traffic, and headers
+	proven     float64 // the most that has arrived, fading
+	emptySince float64 // when cameras began to use all that they were offered, and no queue formed
+
+	sounder sounder
+	told    Report
+}
+
+// NewTracker returns a tracker for one run of a meter.
+func NewTracker(run uint64) *Tracker { return &Tracker{told: Report{Run: run}, base: math.Inf(1)} }
+
+// Interrupt notes that the link was not watched for a while.
+func (t *Tracker) Interrupt() {
+	t.history.count, t.queued = 0, 0
+	t.sounder.active = false
+}
+
+// Read takes the reading that ends at now, and returns a report if one is due.
+func (t *Tracker) Read(now time.Duration, r Reading) (Report, bool) {
+	t.now = now.Seconds()
+	if r.Packets > 0 {
+		t.history.add(r)
+	}
+	report := Report{Run: t.told.Run, At: now, Capacity: toRate(t.capacity)}
+	if t.history.depth() > 0 {
+		if r.Packets > 0 {
+			t.update()
+		}
+		t.describe(&report)
+	} else if now-t.told.At < time.Second {
+		return report, false
+	}
+	change := math.Abs(float64(report.Want - t.told.Want))
+	if now-t.told.At < reportEvery && change <= news*float64(t.told.Want) && report.Swamped == t.told.Swamped {
+		return report, false
+	}
+	t.told = report
+	return report, true
+}
+
+func (t *Tracker) update() {
+	h := &t.history
+	t.measureQueue()
+	t.speed = h.steadiest(longestWindow, linkSpeed)
+	recent := h.steadiest(longestWindow, arrivalRate)
+	t.proven = max(t.proven*0.9998, recent.low)
+	switch {
+	case t.sounder.active:
+		t.followSpeed()
+		t.raiseTo(recent.low)
+	case t.queued > 0:
+		t.followArrivals()
+	default:
+		t.followSpeed()
+		t.raiseTo(recent.rate)
+	}
+	if t.queued > 0 || t.sounder.active || recent.rate < 0.9*t.capacity {
+		t.emptySince = t.now
+	}
+	t.sound()
+}
+
+// measureQueue smooths the delay as much as jitter requires, but never to further than jitter from the latest.
+func (t *Tracker) measureQueue() {
+	h := &t.history
+	latest, reach := h.back(0).delay, 0.7*h.noise
+	delay := min(max(h.over(min(12*h.noise, 0.150)).delay, latest-reach), latest+reach)
+	t.base = min(t.base, delay+0.25*h.noise)
+	t.queue = max(delay-t.base, 0)
+	if t.queue > t.target()/3 {
+		t.queued++
+	} else {
+		t.queued = 0
+	}
+}
+
+// target is the queue to keep standing: enough to be told from jitter.
+func (t *Tracker) target() float64 { return leastTarget + 0.8*t.history.noise }
+
+// followArrivals takes the capacity from what arrives while a queue stands.
+func (t *Tracker) followArrivals() {
+	arrived := t.history.steadiest(min(t.queued, longestWindow), arrivalRate)
+	if t.capacity < arrived.low || t.capacity > arrived.high {
+		t.capacity = arrived.rate
+	} else {
+		// The estimate is within jitter of the measure, so it moves only as fast as the measure is sure.
+		t.capacity += (arrived.rate - t.capacity) * min(0.002*arrived.rate/(arrived.high-arrived.low+1), 0.3)
+	}
+	if t.speed.rate > 0 {
+		t.hidden = t.speed.rate - t.capacity
+	}
+}
+
+// followSpeed lets the capacity move with the wire's speed while no queue shows it.
+func (t *Tracker) followSpeed() {
+	if t.speed.rate > 0 {
+		t.capacity = max(min(max(t.capacity, t.speed.low-t.hidden), t.speed.high-t.hidden), 0)
+	}
+}
+
+func (t *Tracker) raiseTo(arrived float64) {
+	if arrived > t.capacity {
+		t.capacity = arrived
+		if t.speed.rate > 0 {
+			t.hidden = min(t.hidden, t.speed.rate-arrived)
+		}
+	}
+}
+
+// want is the rate that steers the queue to its target.
+func (t *Tracker) want() float64 {
+	steer := max((t.target()-t.queue)/drainTime, -deepestDrain)
+	if t.sounder.active {
+		return t.capacity * (1 + min(steer, -t.sounder.cut))
+	}
+	want := t.capacity * (1 + steer)
+	// Probe faster the longer it goes well, but not beyond the wire's speed.
+	empty := t.now - t.emptySince
+	probe := t.capacity * (1 + min(empty*empty, 0.25))
+	if t.speed.rate > 0 {
+		probe = min(probe, t.speed.rate)
+	}
+	return min(max(want, probe), boldestStep*t.proven)
+}
+
+func (t *Tracker) describe(report *Report) {
+	h := &t.history
+	lately, want, queue := h.over(0.100), t.want(), t.queue
+	// Silence is a dead link or dead cameras. It calls for a brake, but proves nothing about the capacity.
+	const packetKbit, missed = 9.6, 12
+	if silence := t.now - h.back(0).at; silence > h.noise+missed*packetKbit/lately.arrived {
+		fade := jitterSpan / (jitterSpan + silence)
+		want, queue, lately.arrived = want*fade, queue+silence, lately.arrived*fade
+	} else {
+		report.Sent = toRate(lately.sent())
+		report.Swamped = t.queue > 2*t.target() && t.outpaced(h.over(0.050)) && t.outpaced(h.over(0.200))
+	}
+	report.Capacity, report.Want = toRate(min(t.capacity, boldestStep*t.proven)), toRate(want)
+	report.Delivered, report.Queue = toRate(lately.arrived), time.Duration(queue*float64(time.Second))
+}
+
+// outpaced reports whether more was sent than arrived, beyond what jitter explains.
+func (t *Tracker) outpaced(w window) bool {
+	return w.rise > 0.005*w.span+t.history.noise*w.span/0.200 || w.lost > 0.005*w.arrived
+}
+
+func toRate(kbps float64) lease.Rate { return lease.Rate(min(max(kbps, 0), math.MaxInt32/2)) }

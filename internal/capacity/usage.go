@@ -1,0 +1,36 @@
+package capacity
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// leastUsage bounds how much more than the link cameras are allowed on the grounds that they do not use it.
+	leastUsage = 0.7
+	// usageMemory is the time, in seconds, over which usage is averaged.
+	usageMemory = 0.6
+	// usageLag is about how long an allowance takes to show in a meter's report.
+	usageLag = 0.120
+)
+
+// usage learns what share of their allowance cameras send. Encoders undershoot, and muted cameras stay at the floor.
+type usage struct {
+	share   float64
+	allowed float64 // as the meter would see it by now
+	at      time.Duration
+}
+
+func (u *usage) observe(now time.Duration, sent, allowed float64, load Load) {
+	elapsed := min((now - u.at).Seconds(), usageMemory)
+	u.at = now
+	allowed = min(allowed, float64(load.Wanted))
+	u.allowed += (allowed - u.allowed) * min(elapsed/usageLag, 1)
+	if sent == 0 || allowed <= float64(load.Floors) {
+		return
+	}
+	// While the allowance moves, the comparison depends on the exact lag.
+	unrest := math.Abs(allowed-u.allowed) / allowed / 0.02
+	share := min(max(sent/u.allowed, leastUsage), 1.05)
+	u.share += (share - u.share) * elapsed / usageMemory / (1 + unrest*unrest)
+}
