@@ -85,8 +85,8 @@ func (g *gauge) place(s *sender, a Arrival) bool {
 		s.offset += change
 		return false
 	}
-	if !g.resuming {
-		s.offset += min(max(change, -time.Millisecond), time.Millisecond) / offsetGain
+	if !g.resuming && change.Abs() < clockJump {
+		s.offset += change / offsetGain
 	}
 	g.delay += change
 	return true

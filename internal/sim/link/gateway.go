@@ -48,7 +48,7 @@ func (l *lane) insert(d datagram) {
 func newGateway(network actor.Network, link *Link) (*gateway, error) {
 	g := &gateway{link: link, network: network, outside: map[netip.AddrPort]actor.Socket{}, upPath: link.up}
 	for i, node := range link.config.Nodes {
-		socket, err := g.listen(link.config.InsideIP, func(now time.Duration, from netip.AddrPort, payload []byte) {
+		socket, err := g.listen(link.config.Inside[i], func(now time.Duration, from netip.AddrPort, payload []byte) {
 			g.fromInside(now, from, node, payload)
 		})
 		if err != nil {
@@ -58,7 +58,7 @@ func newGateway(network actor.Network, link *Link) (*gateway, error) {
 		if !link.onSite() {
 			continue
 		}
-		socket, err = g.listen(link.config.OutsideIP, func(now time.Duration, _ netip.AddrPort, payload []byte) {
+		socket, err = g.listen(link.config.MeterInside[i], func(now time.Duration, _ netip.AddrPort, payload []byte) {
 			g.sendDown(now, datagram{from: g.farEnd[i], to: node, payload: payload})
 		})
 		if err != nil {
@@ -70,8 +70,8 @@ func newGateway(network actor.Network, link *Link) (*gateway, error) {
 }
 
 // listen opens a port whose receiver gets the time since the start of the run.
-func (g *gateway) listen(ip netip.Addr, receive actor.Receiver) (actor.Socket, error) {
-	return g.network.Listen(netip.AddrPortFrom(ip, 0), func(now time.Duration, from netip.AddrPort, payload []byte) {
+func (g *gateway) listen(addr netip.AddrPort, receive actor.Receiver) (actor.Socket, error) {
+	return g.network.Listen(addr, func(now time.Duration, from netip.AddrPort, payload []byte) {
 		receive(now-g.link.config.Start, from, payload)
 	})
 }
@@ -80,7 +80,7 @@ func (g *gateway) fromInside(now time.Duration, sender, node netip.AddrPort, pay
 	socket, known := g.outside[sender]
 	if !known {
 		var err error
-		socket, err = g.listen(g.link.config.OutsideIP, func(now time.Duration, from netip.AddrPort, payload []byte) {
+		socket, err = g.listen(netip.AddrPortFrom(g.link.config.OutsideIP, 0), func(now time.Duration, from netip.AddrPort, payload []byte) {
 			g.fromOutside(now, from, sender, payload)
 		})
 		if err != nil {
@@ -168,12 +168,4 @@ func (g *gateway) deliver(now time.Duration) time.Duration {
 		}
 	}
 	return next
-}
-
-func addresses(sockets []actor.Socket) []netip.AddrPort {
-	list := make([]netip.AddrPort, len(sockets))
-	for i, socket := range sockets {
-		list[i] = socket.Addr()
-	}
-	return list
 }

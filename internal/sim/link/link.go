@@ -33,9 +33,10 @@ type Config struct {
 	MeterPipe string // empty for a policy without a meter
 	Receipts  bool   // the far end acknowledges every packet
 
-	Nodes     []netip.AddrPort // the controllers that cameras may reach
-	InsideIP  netip.Addr       // where cameras reach the link
-	OutsideIP netip.Addr       // where nodes do
+	Nodes       []netip.AddrPort // the controllers that cameras may reach
+	Inside      []netip.AddrPort // where cameras reach each of them
+	MeterInside []netip.AddrPort // where the meter does, if they are on site
+	OutsideIP   netip.Addr       // where nodes reach cameras
 
 	Log *record.Writer // may be nil; Close closes it
 }
@@ -90,17 +91,6 @@ func New(network actor.Network, config Config) (*Link, error) {
 		return nil, fmt.Errorf("link of %s: %w", truth.Name, err)
 	}
 	return l, nil
-}
-
-// Inside lists the addresses at which cameras reach Config.Nodes, in the same order.
-func (l *Link) Inside() []netip.AddrPort { return addresses(l.gateway.inside) }
-
-// MeterTargets lists the addresses at which the meter reaches Config.Nodes, in the same order.
-func (l *Link) MeterTargets() []netip.AddrPort {
-	if l.onSite() {
-		return addresses(l.gateway.farEnd)
-	}
-	return l.config.Nodes
 }
 
 // Advance delivers the control datagrams that are due.
