@@ -1,0 +1,155 @@
+package station_test
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/tidegate/internal/lease"
+	"example.com/tidegate/internal/station"
+	"example.com/tidegate/internal/wire"
+)
+
+func TestGrantWaitsForItsCommitAndIsNotRestamped(t *testing.T) {
+	r := newRig(4, 8000)
+	c := r.cameras[0]
+	before, stamped := len(c.grants), r.now
+	r.holdLog = true
+	r.run(time.Second)
+	if len(c.grants) != before {
+		t.Fatal("a grant left before its entry committed")
+	}
+	r.holdLog = false
+	r.run(10 * ms)
+	if len(c.grants) != before+1 || c.newest().Stamp > stamped+station.Epoch {
+		t.Errorf("%d grants, the last stamped %s after the stall began", len(c.grants)-before, c.newest().Stamp-stamped)
+	}
+}
+
+func TestNewLeaderRenewsAtOnceAndKeepsIncidents(t *testing.T) {
+	r := newRig(4, 8000)
+	c := r.cameras[0]
+	r.ask(c)
+	r.run(time.Second)
+	before := c.newest()
+	r.elect(1)
+	r.run(10 * ms)
+	if after := c.newest(); after.Seq.Term != r.seq.Term || after.Request != 1 || after.Ladder[0] < before.Ladder[0]*9/10 {
+		t.Errorf("%+v follows %+v", after, before)
+	}
+	if other := r.cameras[1].newest(); other.Ladder[0] >= before.Ladder[0] || before.Heading == 0 {
+		t.Errorf("the incident has %+v, another camera %+v", before, other)
+	}
+}
+
+func TestReplayFromAnEarlierBootChangesNothing(t *testing.T) {
+	r := newRig(1, 8000)
+	c := r.cameras[0]
+	old := c.lastReport
+	c.report.Boot = 2
+	for range 100 {
+		for _, replica := range r.replicas {
+			replica.Receive(r.now, wire.Route{}, old)
+		}
+		r.run(10 * ms)
+	}
+	if c.newest().Boot != 2 || r.now-c.grantAt > station.Epoch {
+		t.Errorf("the newest grant is for boot %d, and %s old", c.newest().Boot, r.now-c.grantAt)
+	}
+}
+
+func TestUnansweredRequestIsRefusedWithItsReason(t *testing.T) {
+	for want, fault := range map[wire.Reason]func(*rig){
+		wire.ReasonNoLeader:     func(r *rig) { r.elect(-1) },
+		wire.ReasonNotCommitted: func(r *rig) { r.replicas[0].deaf = true },
+		wire.ReasonUndelivered:  func(r *rig) { r.replicas[0].mute = true },
+	} {
+		r := newRig(4, 8000)
+		c := r.cameras[0]
+		fault(r)
+		r.ask(c)
+		r.run(340 * ms)
+		if len(c.refusals) == 0 || c.refusals[0] != want || c.newest().Request != 0 {
+			t.Errorf("refusals %v and grant %+v, want %v", c.refusals, c.newest(), want)
+		}
+	}
+}
+
+func TestFollowerClaimsOnlyFromAUselessLeader(t *testing.T) {
+	for name, test := range map[string]struct {
+		fault func(*rig)
+		claim bool
+	}{
+		"healthy":           {func(r *rig) { r.ask(r.cameras[0]) }, false},
+		"dead cameras":      {func(r *rig) { r.cameras[0].off, r.cameras[1].off, r.cameras[2].off = true, true, true }, false},
+		"stalled log":       {func(r *rig) { r.holdLog = true }, false},
+		"grants are lost":   {func(r *rig) { r.replicas[0].mute = true }, true},
+		"requests are lost": {func(r *rig) { r.replicas[0].deaf = true; r.ask(r.cameras[0]) }, true},
+	} {
+		r := newRig(4, 8000)
+		test.fault(r)
+		r.run(600 * ms)
+		if claimed := r.replicas[1].claims > 0; claimed != test.claim {
+			t.Errorf("%s: claimed is %v", name, claimed)
+		}
+	}
+}
+
+func TestDeadCamerasShareReturnsThroughFailovers(t *testing.T) {
+	r := newRig(2, 4000)
+	r.cameras[1].off = true
+	for i := range 16 {
+		r.elect(i % 3)
+		r.run(500 * ms)
+	}
+	if grant := r.cameras[0].newest(); grant.Ladder[0] != grant.Levels[0]-lease.Floor || grant.Ladder[0] <= lease.Floor {
+		t.Errorf("the live camera has %d of %d", grant.Ladder[0], grant.Levels[0])
+	}
+}
+
+func TestNewCamerasAreGrantedOnceTheirFloorsAreFree(t *testing.T) {
+	r := newRig(2, 6000)
+	r.addCameras(17)
+	r.run(2 * lease.Period)
+	status := r.replicas[2].Status(r.now)
+	if status.Cameras != 19 || status.InventoryPending || status.Committed > 6000 || len(r.cameras[18].grants) == 0 {
+		t.Errorf("status %+v", status)
+	}
+}
+
+func TestOperatorsIncidentIsAnsweredForEachCameraAndEnds(t *testing.T) {
+	r := newRig(3, 8000)
+	r.cameras[1].off = true
+	r.run(lease.Period)
+	var refusals []string
+	r.replicas[0].OrderIncident(r.now, []uint32{1, 2, 9}, time.Second, func(answers []station.Answer, _ error) {
+		for _, answer := range answers {
+			refusals = append(refusals, answer.Refusal)
+		}
+	})
+	r.run(50 * ms)
+	if want := []string{"", "camera_silent", "unknown_camera"}; !slices.Equal(refusals, want) {
+		t.Errorf("refusals %q, want %q", refusals, want)
+	}
+	during := r.replicas[1].Status(r.now).Incidents
+	r.run(1100 * ms)
+	if after := r.replicas[1].Status(r.now).Incidents; during != 2 || after != 0 {
+		t.Errorf("%d incidents during the order and %d after", during, after)
+	}
+	var onFollower error
+	r.replicas[1].OrderIncident(r.now, nil, time.Second, func(_ []station.Answer, err error) { onFollower = err })
+	if !errors.Is(onFollower, station.ErrNotLeader) {
+		t.Errorf("a follower says %v", onFollower)
+	}
+}
+
+func TestOneCameraCannotWitnessAlone(t *testing.T) {
+	r := newRig(3, 8000)
+	r.elect(-1)
+	r.cameras[0].report.Newest = lease.Seq{Generation: 9}
+	r.run(100 * ms)
+	if got, want := r.replicas[0].Witnessed(), r.cameras[1].newest().Seq; got != want {
+		t.Errorf("witnessed %s, want %s", got, want)
+	}
+}
