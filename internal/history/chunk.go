@@ -25,7 +25,8 @@ type link struct {
 	Estimate   lease.Rate
 	Limit      lease.Rate
 	Price      float32
-	SinceEntry uint16 // milliseconds, capped
+	Generation uint32
+	Index      uint64
 }
 
 type track struct {
@@ -47,7 +48,7 @@ func (c *chunk) end() int64 { return c.Start + int64(len(c.Links)) }
 func (c *chunk) add(now time.Duration, source Source, status *station.Status) {
 	c.Links = append(c.Links, link{
 		Estimate: status.Estimate, Limit: status.Limit, Price: float32(status.Price),
-		SinceEntry: uint16(min(status.SinceEntry, time.Minute).Milliseconds()),
+		Generation: status.Seq.Generation, Index: status.Seq.Index,
 	})
 	slot := 0
 	source.VisitCameras(now, func(camera *station.CameraStatus) {
@@ -86,7 +87,7 @@ func (c *chunk) seconds(into []Second, q Query) []Second {
 			into = append(into, Second{
 				At: at, Rate: rate, Why: c.Reasons[t.States[i]&^incidentBit], Demand: demand, Weight: t.Weight,
 				Incident: t.States[i]&incidentBit != 0, Estimate: link.Estimate, Limit: link.Limit, Price: link.Price,
-				SinceEntry: time.Duration(link.SinceEntry) * time.Millisecond,
+				Newest: lease.Seq{Generation: link.Generation, Index: link.Index},
 			})
 		}
 	}

@@ -31,16 +31,16 @@ type Query struct {
 
 // Second is a camera's state in one second.
 type Second struct {
-	At         int64 // Unix seconds
-	Rate       lease.Rate
-	Why        station.Why
-	Demand     lease.Rate
-	Weight     float64 // without the incident's
-	Incident   bool
-	Estimate   lease.Rate // of the station's link
-	Limit      lease.Rate
-	Price      float32
-	SinceEntry time.Duration // how old the replica's newest entry was
+	At       int64 // Unix seconds
+	Rate     lease.Rate
+	Why      station.Why
+	Demand   lease.Rate
+	Weight   float64 // without the incident's
+	Incident bool
+	Estimate lease.Rate // of the station's link
+	Limit    lease.Rate
+	Price    float32
+	Newest   lease.Seq // the replica's newest entry, without its term
 }
 
 // WhyGap marks a second that no replica recorded.
@@ -144,7 +144,7 @@ func Merge(q Query, records ...[]Second) []Second {
 		if second.At < q.From || second.At > q.To {
 			continue
 		}
-		if best := &merged[second.At-q.From]; best.Why == WhyGap || second.SinceEntry < best.SinceEntry {
+		if best := &merged[second.At-q.From]; best.Why == WhyGap || second.Newest.Compare(best.Newest) > 0 {
 			*best = second
 		}
 	}

@@ -16,6 +16,8 @@ const start = 1_800_000_000 - 100 // 100 s before a full hour
 
 var week = history.Limits{Age: 7 * 24 * time.Hour, Bytes: 1 << 30}
 
+var fresh = lease.Seq{Index: 9}
+
 // replica has cameras 1 and 2, whose rates tell the time.
 type replica struct{ stale bool }
 
@@ -25,9 +27,9 @@ func rateAt(unix int64, camera uint32) lease.Rate {
 
 func (r replica) Status(time.Duration) station.Status {
 	if r.stale {
-		return station.Status{Cameras: 2, SinceEntry: time.Hour}
+		return station.Status{Cameras: 2}
 	}
-	return station.Status{Cameras: 2}
+	return station.Status{Cameras: 2, Seq: fresh}
 }
 
 func (r replica) VisitCameras(now time.Duration, visit func(*station.CameraStatus)) {
@@ -74,7 +76,7 @@ func TestReplicasFillEachOthersGaps(t *testing.T) {
 	record(t, b, replica{}, start+121, start+200)
 	record(t, b, replica{}, start+210, start+220)
 	for _, second := range read(t, start-5, start+225, b, history.New(dir, week)) {
-		want := history.Second{At: second.At, Rate: rateAt(second.At, 2), Why: station.WhyPrice, Incident: second.At%2 == 0}
+		want := history.Second{At: second.At, Rate: rateAt(second.At, 2), Why: station.WhyPrice, Incident: second.At%2 == 0, Newest: fresh}
 		if offset := second.At - start; offset < 0 || offset > 200 && offset < 210 || offset > 220 {
 			want = history.Second{At: second.At, Why: history.WhyGap}
 		}

@@ -138,11 +138,13 @@ func (p plainLedger) held(at time.Duration) (total lease.Rate) {
 	return total
 }
 
+func below[T ~int32 | ~int64](random *rand.Rand, limit T) T { return T(random.Int64N(int64(limit))) }
+
 func randomWishes(random *rand.Rand, cameras int) (wishes []ledger.Wish, sum lease.Rate) {
 	for range cameras {
 		wish := ledger.Wish{First: random.IntN(4) == 0}
 		for rung, above := 0, lease.Ceiling; rung < lease.Rungs && (rung > 0 || random.IntN(10) > 0); rung++ {
-			above = lease.Floor + random.N(above-lease.Floor+1)
+			above = lease.Floor + below(random, above-lease.Floor+1)
 			wish.Ladder[rung] = above
 		}
 		wishes, sum = append(wishes, wish), sum+max(wish.Ladder[0], lease.Floor)
@@ -156,8 +158,8 @@ func TestGrantAgreesWithAPlainLedger(t *testing.T) {
 		l, plain := twoCameras(t), plainLedger{1: {{Rate: 5000, Until: 350 * ms}}, 2: {{Rate: 1000, Until: 350 * ms}}}
 		for range 200 {
 			wishes, sum := randomWishes(random, 2)
-			e := entry(l, l.Time+random.N(500*ms), sum+random.N[lease.Rate](2000))
-			e.Lives[0] -= random.N[time.Duration](2) * 100 * ms
+			e := entry(l, l.Time+below(random, 500*ms), sum+below[lease.Rate](random, 2000))
+			e.Lives[0] -= below[time.Duration](random, 2) * 100 * ms
 			before := plain.held(e.Time)
 			l.Grant(e, wishes, 0)
 			apply(t, l, e)
@@ -169,7 +171,7 @@ func TestGrantAgreesWithAPlainLedger(t *testing.T) {
 			if want := max(plain.held(e.Time), e.Estimate); l.Committed != want || want > max(before, e.Estimate) {
 				t.Fatalf("seed %d: committed %d, want %d; %d was held under an estimate of %d", seed, l.Committed, want, before, e.Estimate)
 			}
-			if later := e.Time + random.N(lease.Period); l.Held(later) != plain.held(later) {
+			if later := e.Time + below(random, lease.Period); l.Held(later) != plain.held(later) {
 				t.Fatalf("seed %d: %d held at %s, want %d", seed, l.Held(later), later, plain.held(later))
 			}
 		}
