@@ -34,6 +34,8 @@ const (
 	KindRefusal
 	KindPlacement
 	KindMeter
+	KindGathered // a bundle from a relay to a controller
+	KindFanOut   // a bundle from a controller to a relay
 	kindsEnd
 )
 
