@@ -12,6 +12,8 @@ type AgentConfig struct {
 	Key Key
 	// Controllers are nodes of the cluster. Any one that is up leads the agent to its station's replicas.
 	Controllers []netip.AddrPort
+	// Relay, if set, is the station's relay. The agent uses it while it works.
+	Relay netip.AddrPort
 	// Boot must be random, and new for every Agent: it is what voids messages that were meant for an earlier one.
 	Boot uint64
 	// Send sends a datagram, which is valid only during the call.
@@ -35,7 +37,7 @@ type Agent struct {
 // NewAgent returns an agent with no grant, and a demand of Ceiling.
 func NewAgent(now time.Duration, config AgentConfig) *Agent {
 	config.Boot = max(config.Boot, 1)
-	return &Agent{config: config, reporter: newReporter(now, config.Boot), routes: routes{seeds: config.Controllers}}
+	return &Agent{config: config, reporter: newReporter(now, config.Boot), routes: newRoutes(now, &config)}
 }
 
 // Schedule is what the camera may send from now on.
@@ -51,7 +53,7 @@ func (a *Agent) Receive(now time.Duration, from netip.AddrPort, datagram []byte)
 	key, boot := &a.config.Key, a.config.Boot
 	switch header.Kind {
 	case wire.KindGrant:
-		return a.arrived.Open(datagram, key) == nil && a.arrived.Boot == boot && a.takeGrant(now, &a.arrived)
+		return a.arrived.Open(datagram, key) == nil && a.arrived.Boot == boot && a.takeGrant(now, from, &a.arrived)
 	case wire.KindBrake:
 		var brake wire.Brake
 		return brake.Open(datagram, key) == nil && brake.Boot == boot && a.terms.takeBrake(&brake)
@@ -63,11 +65,10 @@ func (a *Agent) Receive(now time.Duration, from netip.AddrPort, datagram []byte)
 	case wire.KindRefusal:
 		var refusal wire.Refusal
 		if refusal.Open(datagram, key) == nil && refusal.Boot == boot {
-			a.answer(Answer{Request: refusal.Request, Reason: refusal.Reason})
+			a.answer(now, Answer{Request: refusal.Request, Reason: refusal.Reason})
 		}
 	case wire.KindPlacement:
-		var placement wire.Placement
-		if placement.Open(datagram, key) == nil && placement.Boot == boot && a.routes.takePlacement(&placement) {
+		if a.routes.replicas.Take(datagram, key, boot) {
 			a.reporter.hurry(now)
 		}
 	default:
@@ -75,14 +76,15 @@ func (a *Agent) Receive(now time.Duration, from netip.AddrPort, datagram []byte)
 	return false
 }
 
-func (a *Agent) takeGrant(now time.Duration, grant *Grant) bool {
+func (a *Agent) takeGrant(now time.Duration, from netip.AddrPort, grant *Grant) bool {
 	applied := a.terms.takeGrant(grant)
 	if a.config.OnGrant != nil {
 		a.config.OnGrant(grant, applied)
 	}
 	if applied {
 		a.reporter.fed(now)
-		a.answer(Answer{Request: grant.Request, Granted: true, Heading: grant.Heading})
+		a.routes.fed(now, from)
+		a.answer(now, Answer{Request: grant.Request, Granted: true, Heading: grant.Heading})
 	}
 	return applied
 }
@@ -90,7 +92,7 @@ func (a *Agent) takeGrant(now time.Duration, grant *Grant) bool {
 // Advance sends what is due and returns when to call it next.
 func (a *Agent) Advance(now time.Duration) (next time.Duration) {
 	if now >= a.incident.refuseAt() {
-		a.answer(Answer{Request: a.incident.id, Reason: wire.ReasonTimeout})
+		a.answer(now, Answer{Request: a.incident.id, Reason: wire.ReasonTimeout})
 	}
 	if now >= a.reportAt() {
 		a.report(now)

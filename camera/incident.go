@@ -45,11 +45,12 @@ func (a *Agent) EndIncident(now time.Duration) {
 	a.reporter.hurry(now)
 }
 
-func (a *Agent) answer(answer Answer) {
+func (a *Agent) answer(now time.Duration, answer Answer) {
 	if !a.incident.pending || answer.Request != a.incident.id {
 		return
 	}
 	a.incident.pending = false
+	a.reporter.hurry(now) // or the replicas would go on to refuse it
 	if a.config.OnAnswer != nil {
 		a.config.OnAnswer(answer)
 	}

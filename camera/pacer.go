@@ -52,7 +52,9 @@ func (p *Pacer[T]) Follow(now time.Duration, schedule Schedule) {
 }
 
 // Allowed returns the rate that may be sent now, 0 while paused, and when it next changes.
-func (p *Pacer[T]) Allowed(now time.Duration) (rate Rate, until time.Duration) { return p.schedule.At(now) }
+func (p *Pacer[T]) Allowed(now time.Duration) (rate Rate, until time.Duration) {
+	return p.schedule.At(now)
+}
 
 // Push queues a frame, unless it could not be decoded or the camera is paused.
 func (p *Pacer[T]) Push(now time.Duration, frame Frame[T]) (queued bool) {

@@ -15,8 +15,9 @@ const (
 	latestReport   = 1250 * time.Millisecond
 	// shortestGap bounds the reports that a caller or a replayed message can provoke.
 	shortestGap = 50 * time.Millisecond
-	// starvedAfter is the silence after which a renewal is overdue: two in a row are missing.
-	starvedAfter = 250 * time.Millisecond
+	// starvedAfter is the silence after which a renewal is overdue: two in a row are missing. There is still time
+	// for the next to come another way before the top rung ends.
+	starvedAfter = 215 * time.Millisecond
 	// starvedGap is the time between the reports of a starved camera.
 	starvedGap = 250 * time.Millisecond
 	// startSpread keeps cameras that get power together from reporting together.
@@ -33,12 +34,15 @@ type reporter struct {
 	starvedAt time.Duration
 	clock     time.Duration // in the newest report
 	echoesAt  time.Duration // when the allowance of echoes is whole again
+	sentAny   bool
 	datagram  []byte
 }
 
 func newReporter(now time.Duration, boot uint64) reporter {
 	first := now + time.Duration(boot%uint64(startSpread))
-	return reporter{demand: Ceiling, last: first - starvedGap, due: first, starvedAt: now, clock: now - time.Second, echoesAt: now}
+	return reporter{
+		demand: Ceiling, last: first - starvedGap, due: first, starvedAt: now, clock: now - time.Second, echoesAt: now,
+	}
 }
 
 func (r *reporter) hurry(now time.Duration) { r.due = min(r.due, max(now, r.last+shortestGap)) }
@@ -84,8 +88,10 @@ func (a *Agent) report(now time.Duration) {
 		r.samples[i].Age = now - r.samples[i].Age
 	}
 	datagram := a.seal(now, 0, r.samples)
-	r.samples, r.last, r.due = r.samples[:0], now, now+latestReport
-	a.routes.send(a.config.Send, datagram, now-r.starvedAt)
+	// Every camera starts out starved, which is no reason yet to doubt the relay.
+	urgent := a.incident.pending || (now >= r.starvedAt && r.sentAny)
+	r.samples, r.last, r.due, r.sentAny = r.samples[:0], now, now+latestReport, true
+	a.routes.report(now, datagram, urgent, now-r.starvedAt)
 }
 
 func (a *Agent) answerChallenge(now time.Duration, from netip.AddrPort, nonce uint64) {
@@ -103,7 +109,7 @@ func (a *Agent) seal(now time.Duration, echo uint64, samples []wire.Sample) []by
 	r.clock = max(now, r.clock+time.Microsecond)
 	report := wire.Report{
 		Boot: a.config.Boot, Clock: r.clock, Echo: echo, Newest: a.terms.grant.Seq, Starved: now >= r.starvedAt,
-		Placement: a.routes.version, Demand: r.demand, Incident: a.incident.onWire(now), Samples: samples,
+		Placement: a.routes.replicas.Version(), Demand: r.demand, Incident: a.incident.onWire(now), Samples: samples,
 	}
 	r.datagram = report.Append(r.datagram[:0], &a.config.Key)
 	return r.datagram

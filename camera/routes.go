@@ -2,49 +2,66 @@ package camera
 
 import (
 	"net/netip"
-	"slices"
 	"time"
 
-	"example.com/tidegate/internal/wire"
+	"example.com/tidegate/internal/locate"
 )
 
-// searchAfter is how long a camera starves before it suspects that its station has moved.
-const searchAfter = time.Second
+const (
+	// searchAfter is how long a camera starves before it suspects that its station has moved, or that its relay
+	// takes reports up and brings nothing down.
+	searchAfter = time.Second
+	// A relay that did the latter is left alone for a time that doubles within these bounds.
+	shortestShun = 2 * time.Second
+	longestShun  = time.Minute
+)
 
-// routes is where reports go.
+// routes is where reports go. Controllers answer the way that the newest report came, by the relay if it came both
+// ways. So a camera in doubt sends both ways, and then keeps to the relay only if that is where its grants come from.
 type routes struct {
-	seeds    []netip.AddrPort
-	replicas []netip.AddrPort // from the placement with this version, if any
-	version  uint64
-	searches int
+	replicas locate.Replicas
+	send     func(netip.AddrPort, []byte)
+
+	relay     netip.AddrPort
+	trusted   bool // the newest grant came by the relay, or nothing has been tried yet
+	bypassed  bool // the last report left the relay out, as a trial
+	shun      time.Duration
+	shunUntil time.Duration
 }
 
-func (r *routes) takePlacement(placement *wire.Placement) (moved bool) {
-	if placement.Version <= r.version || len(placement.Replicas) == 0 {
-		return false
+func newRoutes(now time.Duration, config *AgentConfig) routes {
+	return routes{
+		replicas: locate.NewReplicas(config.Controllers), send: config.Send,
+		relay: config.Relay, trusted: true, shunUntil: now,
 	}
-	moved = !slices.Equal(placement.Replicas, r.targets())
-	r.version, r.replicas = placement.Version, placement.Replicas
-	return moved
 }
 
-func (r *routes) targets() []netip.AddrPort {
-	if r.version == 0 {
-		return r.seeds
+// fed notes where a new grant came from.
+func (r *routes) fed(now time.Duration, from netip.AddrPort) {
+	r.trusted = from == r.relay
+	if r.trusted {
+		r.shun = 0
+	} else if r.bypassed {
+		r.shun = min(max(2*r.shun, shortestShun), longestShun)
+		r.shunUntil = now + r.shun
 	}
-	return r.replicas
+	r.bypassed = false
 }
 
-// send reports to every replica. After a long silence it also asks the configured nodes, one at a time.
-func (r *routes) send(send func(netip.AddrPort, []byte), report []byte, starvedFor time.Duration) {
-	for _, replica := range r.targets() {
-		send(replica, report)
+// report sends a report to every replica. StarvedFor is negative while grants arrive.
+func (r *routes) report(now time.Duration, datagram []byte, urgent bool, starvedFor time.Duration) {
+	lost := starvedFor >= searchAfter
+	r.bypassed = lost && !r.bypassed
+	relayed := r.relay.IsValid() && !r.bypassed && now >= r.shunUntil
+	if relayed {
+		r.send(r.relay, datagram)
 	}
-	if starvedFor < searchAfter || len(r.seeds) == 0 {
-		return
+	if !relayed || !r.trusted || urgent {
+		for _, replica := range r.replicas.Addrs() {
+			r.send(replica, datagram)
+		}
 	}
-	r.searches++
-	if seed := r.seeds[r.searches%len(r.seeds)]; !slices.Contains(r.targets(), seed) {
-		send(seed, report)
+	if lost {
+		r.replicas.Search(r.send, datagram)
 	}
 }

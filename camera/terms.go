@@ -55,24 +55,14 @@ func (t *terms) schedule(now time.Duration) (s Schedule) {
 	return s
 }
 
-// limitedRate reads the order's limit off the ladder. Every camera interpolates alike, so their rates sum to it.
+// limitedRate is the most that the order allows.
 func (t *terms) limitedRate() Rate {
-	switch limit := t.order.Limit; {
+	switch {
 	case t.order.Pause:
 		return 0
-	case limit == 0 || limit >= t.grant.Levels[0]:
+	case t.order.Limit == 0:
 		return Ceiling
 	default:
-		for rung := range lease.Rungs {
-			lowLevel, lowRate := t.grant.Floors, Floor
-			if rung+1 < lease.Rungs {
-				lowLevel, lowRate = t.grant.Levels[rung+1], t.grant.Ladder[rung+1]
-			}
-			if limit >= lowLevel {
-				above := int64(t.grant.Ladder[rung]-lowRate) * int64(limit-lowLevel) / int64(t.grant.Levels[rung]-lowLevel)
-				return max(lowRate+Rate(above), Floor)
-			}
-		}
-		return Floor
+		return max(t.grant.Ladder.Under(t.order.Limit, t.grant.Levels, t.grant.Floors), Floor)
 	}
 }

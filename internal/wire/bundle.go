@@ -43,7 +43,8 @@ func (w *BundleWriter) Add(kind Kind, key *Key, item Item) (added bool) {
 	}
 	out := appendTime(appendAddr(w.bundle, item.Addr), item.Held)
 	out = appendUint(appendUint(out, uint32(len(item.Datagram)-own)), uint32(own))
-	w.bundle, w.previous = append(out, item.Datagram[:own]...), append(w.previous[:0], item.Datagram...)
+	out = append(out, item.Datagram[:own]...)
+	w.bundle, w.previous = out, append(w.previous[:0], item.Datagram...)
 	return true
 }
 

@@ -27,6 +27,7 @@ func (c *hosted) startAgent() {
 	c.agent = camera.NewAgent(c.clock(h.now), camera.AgentConfig{
 		Key:         h.config.Secret.CameraKey(uint32(h.config.Station.Index+1), c.id(), 0),
 		Controllers: h.config.Controllers,
+		Relay:       h.config.Relay,
 		Boot:        h.random.Uint64(),
 		Send:        c.send,
 		OnGrant:     c.noteGrant,

@@ -39,6 +39,7 @@ type Config struct {
 	Secret      wire.Secret
 	IP          netip.Addr       // on which each camera opens its socket
 	Controllers []netip.AddrPort // the station's replicas at the start, as cameras reach them
+	Relay       netip.AddrPort   // the station's relay, if it has one
 	// Aliases maps the address that a node advertises to the one at which cameras reach it through the link.
 	Aliases map[netip.AddrPort]netip.AddrPort
 }

@@ -1,0 +1,76 @@
+package relay
+
+import (
+	"net/netip"
+	"time"
+
+	"example.com/tidegate/internal/wire"
+)
+
+// Hub is a controller's end of all relays: it makes a relayed camera look like any other.
+type Hub struct {
+	secret  wire.Secret
+	send    func(to netip.AddrPort, datagram []byte)
+	trunks  map[uint32]*trunk // by station, once its relay has proved its key
+	pending []*trunk
+	reader  wire.BundleReader
+}
+
+// trunk is the way to one station's relay.
+type trunk struct {
+	key    wire.Key
+	via    netip.AddrPort // where the bundle in writer is going
+	writer wire.BundleWriter
+}
+
+// NewHub returns a hub that sends with send.
+func NewHub(secret wire.Secret, send func(to netip.AddrPort, datagram []byte)) *Hub {
+	return &Hub{secret: secret, send: send, trunks: map[uint32]*trunk{}}
+}
+
+// Unpack delivers each of a station's reports in a bundle from its relay, with the time that the relay says it held
+// it. The reports are still to be authenticated. It returns an error for a bundle that is not the relay's.
+func (h *Hub) Unpack(from netip.AddrPort, station uint32, bundle []byte,
+	deliver func(route wire.Route, held time.Duration, header wire.Header, report []byte),
+) error {
+	t := h.trunks[station]
+	if t == nil {
+		t = &trunk{key: h.secret.RelayKey(station)}
+	}
+	if err := h.reader.Open(wire.KindGathered, bundle, &t.key); err != nil {
+		return err
+	}
+	h.trunks[station] = t
+	for item, ok := h.reader.Next(); ok; item, ok = h.reader.Next() {
+		if header, err := wire.Peek(item.Datagram); err == nil && header.Kind == wire.KindReport && header.Station == station {
+			deliver(wire.Route{Addr: item.Addr, Via: from}, item.Held, header, item.Datagram)
+		}
+	}
+	return nil
+}
+
+// Send sends a datagram to a camera of a station: at once, or in a bundle by the next Flush.
+func (h *Hub) Send(station uint32, to wire.Route, datagram []byte) {
+	if !to.Via.IsValid() {
+		h.send(to.Addr, datagram)
+		return
+	}
+	t := h.trunks[station] // Unpack made it, along with the route
+	if t.writer.Empty() {
+		h.pending = append(h.pending, t)
+	} else if t.via != to.Via {
+		h.send(t.via, t.writer.Seal(&t.key))
+	}
+	t.via = to.Via
+	for !t.writer.Add(wire.KindFanOut, &t.key, wire.Item{Addr: to.Addr, Datagram: datagram}) {
+		h.send(t.via, t.writer.Seal(&t.key))
+	}
+}
+
+// Flush sends the bundles that are not yet full.
+func (h *Hub) Flush() {
+	for _, t := range h.pending {
+		h.send(t.via, t.writer.Seal(&t.key))
+	}
+	h.pending = h.pending[:0]
+}

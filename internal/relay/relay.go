@@ -1,0 +1,107 @@
+// Package relay spares the controllers a datagram for every camera. A Relay on the station's LAN gathers its
+// cameras' reports into bundles and fans bundles of grants out to them; a Hub is the controller's end.
+//
+// A relay keeps nothing about cameras and holds none of their keys: to them it is only a network, which may lose,
+// delay or repeat what they sealed. Cameras that it fails go back to the controllers directly.
+package relay
+
+import (
+	"fmt"
+	"net/netip"
+	"time"
+
+	"example.com/tidegate/internal/actor"
+	"example.com/tidegate/internal/locate"
+	"example.com/tidegate/internal/wire"
+)
+
+const (
+	// gatherFor is the longest that a report waits for others. What cannot wait, cameras also send directly.
+	gatherFor = 25 * time.Millisecond
+	// mostGathered is the most reports in that time, so that a flood on the LAN cannot fill the uplink.
+	mostGathered = 400
+)
+
+// Config is what a relay needs.
+type Config struct {
+	Key         wire.Key // the station's relay key
+	Listen      netip.AddrPort
+	Controllers []netip.AddrPort // nodes of the cluster; any one that is up leads to the station's replicas
+	Boot        uint64           // differs at each start
+}
+
+// Relay is the actor.
+type Relay struct {
+	key    wire.Key
+	socket actor.Socket
+	finder *locate.Finder
+	reader wire.BundleReader
+	writer wire.BundleWriter
+
+	gathered []gathered
+	reports  []byte // their datagrams, end to end
+}
+
+type gathered struct {
+	from    netip.AddrPort
+	arrived time.Duration
+	length  int
+}
+
+// New opens the relay's socket.
+func New(network actor.Network, config Config) (*Relay, error) {
+	r := &Relay{key: config.Key, finder: locate.NewFinder(config.Key, config.Boot, config.Controllers)}
+	var err error
+	if r.socket, err = network.Listen(config.Listen, r.receive); err != nil {
+		return nil, fmt.Errorf("relay: %w", err)
+	}
+	return r, nil
+}
+
+// Addr is where cameras reach the relay.
+func (r *Relay) Addr() netip.AddrPort { return r.socket.Addr() }
+
+func (r *Relay) receive(now time.Duration, from netip.AddrPort, datagram []byte) {
+	header, err := wire.Peek(datagram)
+	switch {
+	case err != nil || header.Station != r.key.Station:
+	case header.Kind == wire.KindFanOut && r.reader.Open(wire.KindFanOut, datagram, &r.key) == nil:
+		for item, ok := r.reader.Next(); ok; item, ok = r.reader.Next() {
+			r.socket.Send(item.Addr, item.Datagram)
+		}
+	case header.Kind == wire.KindReport && len(datagram) <= wire.MaxItem && len(r.gathered) < mostGathered:
+		r.gathered = append(r.gathered, gathered{from, now, len(datagram)})
+		r.reports = append(r.reports, datagram...)
+	case header.Kind == wire.KindPlacement:
+		r.finder.Receive(datagram)
+	}
+}
+
+// Advance implements actor.Actor.
+func (r *Relay) Advance(now time.Duration) time.Duration {
+	next := r.finder.Advance(now, r.socket.Send)
+	if len(r.gathered) == 0 {
+		return next
+	}
+	if due := r.gathered[0].arrived + gatherFor; now < due {
+		return min(next, due)
+	}
+	rest := r.reports
+	for _, report := range r.gathered {
+		item := wire.Item{Addr: report.from, Held: now - report.arrived, Datagram: rest[:report.length]}
+		for !r.writer.Add(wire.KindGathered, &r.key, item) {
+			r.sendUp()
+		}
+		rest = rest[report.length:]
+	}
+	r.sendUp()
+	r.gathered, r.reports = r.gathered[:0], r.reports[:0]
+	return next
+}
+
+func (r *Relay) sendUp() {
+	bundle := r.writer.Seal(&r.key)
+	for _, replica := range r.finder.Addrs() {
+		r.socket.Send(replica, bundle)
+	}
+}
