@@ -32,9 +32,6 @@ func (r *reader) event(m *mapping) Event {
 	lasts := func(v value) time.Duration { return v.duration(0, time.Millisecond, maxDuration) }
 	switch e.Do {
 	case Incident, Mute, Reboot, Freeze:
-		if e.Do == Incident {
-			m.need("cameras")
-		}
 		r.cameras(m, &e)
 		e.For = lasts(m.need("for"))
 	case Scene:
