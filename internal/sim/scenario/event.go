@@ -21,6 +21,7 @@ const (
 	Reboot    Action = "reboot"
 	Mangle    Action = "mangle"
 	Blind     Action = "blind"
+	KillRelay Action = "kill_relay"
 	Freeze    Action = "freeze" // the cameras stop running, but keep their memory and their clocks run on
 )
 
@@ -71,7 +72,7 @@ type Node struct {
 type Event struct {
 	At  time.Duration
 	Do  Action
-	For time.Duration // 0 for Scene and Clock, and for a Kill with no restart
+	For time.Duration // 0 for Scene and Clock, and for a Kill or KillRelay with no restart
 
 	Node     Node
 	Stations []int  // into Scenario.Stations, rising

@@ -114,6 +114,7 @@ func readControllers(m *mapping) Controllers {
 		Replicas:        m.get("replicas").whole(3, 1, 9),
 		OnSite:          m.get("placement").choice("central", "on-site") == "on-site",
 		LeadersTogether: m.get("leaders").choice("spread", "together") == "together",
+		NoRelay:         !m.get("relay").flag(true),
 	}
 	m.done()
 	if !c.OnSite && c.Replicas > c.Nodes {

@@ -11,7 +11,7 @@ import (
 
 var actions = []string{
 	string(Incident), string(Scene), string(Kill), string(Pause), string(Partition), string(SlowDisk), string(Clock),
-	string(Mute), string(Reboot), string(Mangle), string(Blind), string(Freeze),
+	string(Mute), string(Reboot), string(Mangle), string(Blind), string(Freeze), string(KillRelay),
 }
 
 // maxClockStep is far enough to land a wall clock in any plausible year.
@@ -38,17 +38,16 @@ func (r *reader) event(m *mapping) Event {
 		r.cameras(m, &e)
 		e.Scene = readSceneValues(m)
 	case Kill:
-		e.Node = r.node(m.need("node"))
-		if restart := m.get("for"); !strings.EqualFold(restart.text("never"), "never") {
-			e.For = lasts(restart)
-		}
+		e.Node, e.For = r.node(m.need("node")), m.get("for").durationOrNever(time.Millisecond, maxDuration)
 		e.Disk = Disk(m.get("disk").choice(string(DiskKeep), string(DiskEmpty), string(DiskOld)))
+	case KillRelay:
+		e.Stations, e.For = r.stationsNamed(m.need("station")), m.get("for").durationOrNever(time.Millisecond, maxDuration)
 	case Pause:
 		e.Node, e.For = r.node(m.need("node")), lasts(m.need("for"))
 	case Partition:
 		e.Node, e.For = r.node(m.need("node")), lasts(m.need("for"))
 		e.From = Side(m.need("from").choice(string(FromPeers), string(FromCameras), string(FromAll)))
-		e.OneWay = m.get("one_way").flag()
+		e.OneWay = m.get("one_way").flag(false)
 	case SlowDisk:
 		e.Node, e.For = r.node(m.need("node")), lasts(m.need("for"))
 		e.Delay = m.need("delay").duration(0, 0, maxDuration)

@@ -134,9 +134,7 @@ func readGroup(m *mapping) Group {
 		EncoderLag:  m.get("encoder_lag").duration(0, 0, time.Minute),
 		FPS:         m.get("fps").number(15, 1, 240),
 		GOP:         m.get("gop").whole(30, 1, 10_000),
-	}
-	if every := m.get("scene_every"); !strings.EqualFold(every.text("never"), "never") {
-		group.SceneEvery = every.duration(0, 100*time.Millisecond, 1000*maxDuration)
+		SceneEvery:  m.get("scene_every").durationOrNever(100*time.Millisecond, 1000*maxDuration),
 	}
 	given, curve := readSceneValues(m), m.get("curve")
 	if !curve.present() {

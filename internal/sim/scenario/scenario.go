@@ -30,6 +30,7 @@ type Controllers struct {
 	Replicas        int
 	OnSite          bool // each station has Replicas nodes of its own, on its LAN
 	LeadersTogether bool // the first node starts as the leader of every station that it hosts
+	NoRelay         bool // stations have no relay on their LAN
 }
 
 // LANRoundTrip is the round trip between a camera and an on-site node.

@@ -57,7 +57,10 @@ func (v value) choice(words ...string) string {
 	return word
 }
 
-func (v value) flag() bool {
+func (v value) flag(absent bool) bool {
+	if !v.present() {
+		return absent
+	}
 	return slices.Contains([]string{"true", "yes"}, v.choice("false", "true", "no", "yes"))
 }
 
@@ -102,6 +105,14 @@ func (v value) duration(absent, low, high time.Duration) time.Duration {
 		v.fail("%v is not from %v to %v", d, low, high)
 	}
 	return d
+}
+
+// durationOrNever returns 0 for "never", which is also what an absent key means.
+func (v value) durationOrNever(low, high time.Duration) time.Duration {
+	if strings.EqualFold(v.text("never"), "never") {
+		return 0
+	}
+	return v.duration(0, low, high)
 }
 
 func (v value) list() []value {
