@@ -25,10 +25,11 @@ type Cut struct {
 type clock struct {
 	since, shown time.Duration // the driver's time and the node's when the drift was last set
 	drift        float64
+	before       *clock // how it ran until then
 }
 
 func (c *clock) setDrift(now time.Duration, ppm float64) {
-	*c = clock{since: now, shown: c.local(now), drift: ppm / 1e6}
+	*c = clock{since: now, shown: c.local(now), drift: ppm / 1e6, before: new(*c)}
 }
 
 func (c *clock) local(now time.Duration) time.Duration {
@@ -38,6 +39,9 @@ func (c *clock) local(now time.Duration) time.Duration {
 
 // driver is the earliest time of the driver at which the node's clock shows local.
 func (c *clock) driver(local time.Duration) time.Duration {
+	if local < c.shown && c.before != nil {
+		return c.before.driver(local)
+	}
 	if c.drift == 0 {
 		return local - c.shown + c.since
 	}

@@ -6,17 +6,22 @@ import (
 	"example.com/tidegate/internal/inventory"
 )
 
-// AuditLength is how many records the audit trail keeps.
-const AuditLength = 20_000
+const (
+	// AuditLength is how many records the audit trail keeps.
+	AuditLength   = 20_000
+	lineageLength = 4096
+)
 
 // Change is one entry of the directory's log. Applying it twice does nothing more, so it may be sent again
-// until its outcome is known. One with neither Cluster nor Stations only adds its records, and never conflicts.
+// until its outcome is known. One with nothing but records never conflicts.
 type Change struct {
 	ID       uint64     // random
 	Base     uint64     // the revision from which it was worked out
 	Cluster  *Cluster   // replaces the old one, unless nil
 	Stations []*Station // each replaces the station with its id, or is the next new one
-	Audit    []Record
+	// Adopt replaces the whole state with a later one. It founds the group, or mends one that lost changes.
+	Adopt *State
+	Audit []Record
 }
 
 // Outcome is what became of a Change.
@@ -43,12 +48,18 @@ func Found(cluster Cluster, stations []inventory.Station, placement func(invento
 // Apply returns the state after a change. It takes over the change's parts.
 func (s *State) Apply(change Change) (*State, Outcome) {
 	next := *s
+	_, decided := s.made(change.Base + 1)
 	switch {
-	case change.Cluster == nil && len(change.Stations) == 0:
-	case change.Base < s.Revision && s.Lineage[change.Base] == change.ID:
+	case change.Cluster == nil && len(change.Stations) == 0 && change.Adopt == nil:
+	case change.Base < s.Revision && slices.Contains(s.Lineage, change.ID):
 		return s, Applied
+	case change.Base < s.Revision && !decided:
+		return s, Unknown
 	case change.Base != s.Revision || !s.numbered(change.Stations):
 		return s, Conflict
+	case change.Adopt != nil:
+		next = *change.Adopt
+		next.Audit = slices.Concat(s.Audit, next.Audit)
 	default:
 		next.revise(change)
 	}
@@ -77,10 +88,11 @@ func (s *State) numbered(stations []*Station) bool {
 
 func (s *State) revise(change Change) {
 	s.Revision++
-	s.Lineage = append(slices.Clip(s.Lineage), change.ID)
+	s.Lineage = append(slices.Clip(s.Lineage[max(0, len(s.Lineage)-lineageLength):]), change.ID)
 	if change.Cluster != nil {
+		moved := s.Cluster.Moved || s.Revision > 1 && !slices.Equal(s.Cluster.Members, change.Cluster.Members)
 		s.Cluster = *change.Cluster
-		s.Cluster.Revision = s.Revision
+		s.Cluster.Revision, s.Cluster.Moved = s.Revision, moved
 	}
 	s.Stations = slices.Clone(s.Stations)
 	for _, station := range change.Stations {
@@ -92,9 +104,9 @@ func (s *State) revise(change Change) {
 		if old.Version != station.Version {
 			s.Inventory = s.Revision
 		}
-		station.Placed = old.Placed
+		station.Placed, station.Moved = old.Placed, old.Moved
 		if !slices.Equal(old.Nodes, station.Nodes) {
-			station.Placed = s.Revision
+			station.Placed, station.Moved = s.Revision, len(old.Nodes) > 0
 		}
 		s.put(station)
 	}

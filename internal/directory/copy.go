@@ -14,7 +14,15 @@ type Update struct {
 // Descends tells whether a member's state includes the revision whose newest change was head. If it does not,
 // either the member is behind, or the group has lost changes that it confirmed.
 func (s *State) Descends(revision, head uint64) bool {
-	return revision == 0 || revision <= s.Revision && s.Lineage[revision-1] == head
+	id, known := s.made(revision)
+	return revision <= s.Revision && (!known || id == head)
+}
+
+// Whole tells whether a node's copy lists the cameras of every station. Nodes on a station's LAN are many, and
+// have no use for other stations' cameras.
+func (s *State) Whole(node uint32) bool {
+	self, _ := s.Node(node)
+	return self.Site == "" || slices.Contains(s.Cluster.Members, node)
 }
 
 // Since lists what a node needs if its copy is at the given revision.
@@ -23,12 +31,13 @@ func (s *State) Since(revision uint64, node uint32) Update {
 	if s.Cluster.Revision > revision {
 		update.Cluster = &s.Cluster
 	}
-	self, _ := s.Node(node)
+	whole := s.Whole(node)
 	for _, station := range s.Stations {
-		if station.Revision <= revision {
+		// A change to the cluster may have made the node a member.
+		if station.Revision <= revision && (update.Cluster == nil || !whole) {
 			continue
 		}
-		if self.Site != "" && !station.Hosted(node) {
+		if !whole && !station.Hosted(node) {
 			summary := *station
 			summary.Packed = nil
 			station = &summary
@@ -54,12 +63,13 @@ func (s *State) Updated(update Update) (*State, bool) {
 	return next, true
 }
 
-// FoundingFor is what a node founds a new cluster from: the whole state for a member, and a copy for any other.
+// FoundingFor is what a node founds a new cluster from: its copy, and for a member the audit trail too.
 func (s *State) FoundingFor(node uint32) *State {
+	founding := s.CopyFor(node)
 	if slices.Contains(s.Cluster.Members, node) {
-		return s
+		founding.Audit = s.Audit
 	}
-	return s.CopyFor(node)
+	return founding
 }
 
 // CopyFor is the part of the state that one node keeps.

@@ -19,7 +19,7 @@ const Group = 0
 // State is the directory at one revision, or one node's copy of it.
 type State struct {
 	Revision uint64 // counts the changes
-	// Lineage holds the id of each change, oldest first. A node's copy holds only the newest.
+	// Lineage holds the ids of the latest changes, oldest first. A node's copy holds only the newest.
 	Lineage []uint64
 	// Inventory is the revision at which an operator last changed a station or a camera.
 	Inventory uint64
@@ -34,6 +34,7 @@ type Cluster struct {
 	Replicas int      // how many nodes host a station
 	Nodes    []Node   // in rising order of ID
 	Members  []uint32 // the nodes that host the directory group
+	Moved    bool     // Members has changed, so the group must never be founded afresh
 	Tokens   []Token
 }
 
@@ -62,6 +63,14 @@ func (s *State) Head() uint64 {
 		return 0
 	}
 	return s.Lineage[len(s.Lineage)-1]
+}
+
+// made returns the id of the change that made a revision, if the Lineage holds it.
+func (s *State) made(revision uint64) (id uint64, known bool) {
+	if revision > s.Revision || s.Revision-revision >= uint64(len(s.Lineage)) {
+		return 0, false
+	}
+	return s.Lineage[len(s.Lineage)-1-int(s.Revision-revision)], true
 }
 
 // Node finds a node by id.

@@ -17,6 +17,7 @@ type Station struct {
 	Removed  bool
 	Nodes    []uint32 // the nodes that should host it; the first should lead
 	Placed   uint64   // the revision at which Nodes last changed
+	Moved    bool     // it has had other nodes, so its group must never be founded afresh
 
 	Name        string
 	Version     uint64 // see inventory.Station
@@ -25,7 +26,7 @@ type Station struct {
 	CameraCount int
 	LastCamera  uint32 // the highest camera id ever used
 	// Packed is the encoded list of cameras, so that a snapshot of a large fleet is little more than a copy.
-	// The copy of a node on a station's LAN has it only for the stations that the node hosts.
+	// A node whose copy is not Whole has it only for the stations that it hosts.
 	Packed []byte
 }
 

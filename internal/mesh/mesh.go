@@ -41,7 +41,9 @@ type Config struct {
 	Address func(node uint32) string
 	// Receive takes over a message. While it blocks, nothing more is read from that node.
 	Receive func(from uint32, message []byte)
-	Log     *slog.Logger
+	// Closed says that a node has closed its connection, as its kernel does when it dies.
+	Closed func(node uint32)
+	Log    *slog.Logger
 }
 
 // Mesh is one node's connections to the others.
@@ -113,6 +115,9 @@ func (m *Mesh) read(_ *http.Server, conn *tls.Conn, _ http.Handler) {
 		message, err := readMessage(reader)
 		if err != nil {
 			m.config.Log.Debug("connection from peer ended", "peer", from, "error", err)
+			if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+				m.config.Closed(from)
+			}
 			return
 		}
 		m.config.Receive(from, message)

@@ -1,0 +1,58 @@
+package controller
+
+import (
+	"net/netip"
+
+	"example.com/tidegate/internal/directory"
+	"example.com/tidegate/internal/wire"
+)
+
+// guide tells cameras where their station's replicas are, whether or not this node is one of them.
+type guide struct {
+	core        *Core
+	generations map[uint32]map[uint32]uint32 // of working keys, by station and camera; filled on demand
+	report      wire.Report
+	datagram    []byte
+}
+
+func newGuide(core *Core) guide {
+	return guide{core: core, generations: map[uint32]map[uint32]uint32{}}
+}
+
+func (g *guide) forget(station uint32) { delete(g.generations, station) }
+
+// answer sends the placement to a camera whose report names an older one.
+func (g *guide) answer(from netip.AddrPort, header wire.Header, datagram []byte) {
+	state := g.core.Directory()
+	station := state.Station(header.Station)
+	if station == nil || wire.PeekPlacement(datagram) >= station.Placed {
+		return
+	}
+	generation, ok := g.keys(station)[header.Camera]
+	if !ok {
+		return
+	}
+	key := g.core.config.Secret.CameraKey(header.Station, header.Camera, generation)
+	if g.report.Open(datagram, &key) != nil {
+		return
+	}
+	placement := wire.Placement{Boot: g.report.Boot, Version: station.Placed, Replicas: state.Controllers(station)}
+	g.datagram = placement.Append(g.datagram[:0], &key)
+	g.core.send(from, g.datagram)
+}
+
+func (g *guide) keys(station *directory.Station) map[uint32]uint32 {
+	generations, ok := g.generations[station.ID]
+	if ok {
+		return generations
+	}
+	unpacked, _ := station.Inventory() // a copy that is not whole has no cameras for a station that is elsewhere
+	generations = make(map[uint32]uint32, len(unpacked.Cameras))
+	for _, camera := range unpacked.Cameras {
+		if !camera.Revoked {
+			generations[camera.ID] = camera.KeyGeneration
+		}
+	}
+	g.generations[station.ID] = generations
+	return generations
+}

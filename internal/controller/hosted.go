@@ -1,0 +1,88 @@
+package controller
+
+import (
+	"time"
+
+	"example.com/tidegate/internal/lease"
+	"example.com/tidegate/internal/ledger"
+	"example.com/tidegate/internal/ledgerlog"
+	"example.com/tidegate/internal/station"
+	"example.com/tidegate/internal/wire"
+)
+
+// hosted stands between a station and its Raft group: it is the station's Host and the group's Machine.
+type hosted struct {
+	*station.Station
+	core      *Core
+	id        uint32
+	version   uint64 // of the inventory that the station was given
+	leads     bool
+	isTouched bool
+	due       time.Duration
+	position  int // among the timers
+}
+
+// touch makes sure that the station is advanced.
+func (h *hosted) touch() {
+	if !h.isTouched {
+		h.isTouched = true
+		h.core.stations.touched = append(h.core.stations.touched, h)
+	}
+}
+
+func (h *hosted) Propose(data []byte) bool { return h.core.replicas.Propose(h.id, data) }
+
+func (h *hosted) Claim() { h.core.replicas.Claim(h.id) }
+
+func (h *hosted) Send(to wire.Route, datagram []byte) { h.core.send(to.Addr, datagram) }
+
+func (h *hosted) Apply(now time.Duration, seq lease.Seq, data []byte) {
+	h.Station.Apply(now, seq, data)
+	h.touch()
+}
+
+func (h *hosted) Restore(now time.Duration, data []byte) error {
+	h.touch()
+	return h.Station.Restore(now, data)
+}
+
+func (h *hosted) Lead(now time.Duration) {
+	h.Station.Lead(now)
+	h.touch()
+	h.setLeads(true)
+}
+
+func (h *hosted) Follow(now time.Duration, leaderKnown bool) {
+	h.Station.Follow(now, leaderKnown)
+	h.touch()
+	h.setLeads(false)
+}
+
+func (h *hosted) setLeads(leads bool) {
+	if leads == h.leads {
+		return
+	}
+	h.leads = leads
+	if tell := h.core.config.OnLeadership; tell != nil {
+		status, _ := h.core.replicas.Status(h.id)
+		tell(Leadership{Station: h.id, Leads: leads, Term: status.Last.Term})
+	}
+}
+
+// recorder opens a station's ledger log when the node first leads it.
+type recorder struct {
+	core    *Core
+	station uint32
+	*ledgerlog.Log
+}
+
+func (r *recorder) TookOver(now time.Duration, l *ledger.Ledger) {
+	if r.Log == nil {
+		writer, err := r.core.config.Ledger(r.station)
+		if err != nil { // a nil writer records nothing, and the checker then misses these grants
+			r.core.log.Error("cannot record the ledger", "station", r.station, "error", err)
+		}
+		r.Log = ledgerlog.New(writer, r.core.clock.driver)
+	}
+	r.Log.TookOver(now, l)
+}
