@@ -18,6 +18,7 @@ type hosted struct {
 	origin  time.Duration       // the camera's clock, less the station's
 	choreAt time.Duration       // when anything but a packet or the agent is next due
 	agentAt time.Duration
+	thawsAt time.Duration // the end of its latest freeze
 	index   int
 	counter uint16
 
@@ -27,6 +28,7 @@ type hosted struct {
 	socket      actor.Socket
 	demand      lease.Rate
 	muted       bool
+	frozen      bool
 	allowanceAt time.Duration // when the allowance next changes by itself
 	control
 }
@@ -70,7 +72,7 @@ func (c *hosted) run() {
 	next := c.catchUp(h.now)
 	if c.agentAt <= h.now {
 		c.agentAt = actor.Never
-		if c.agent != nil {
+		if c.agent != nil && !c.frozen {
 			c.agentAt = c.when(c.agent.Advance(c.clock(h.now)))
 		}
 	}
@@ -87,7 +89,7 @@ func (c *hosted) catchUp(until time.Duration) time.Duration {
 	for {
 		packetAt := actor.Never
 		if c.pacer != nil {
-			packetAt = c.when(c.pacer.Due())
+			packetAt = max(c.when(c.pacer.Due()), c.thawsAt)
 		}
 		switch {
 		case min(packetAt, c.choreAt) > until:
@@ -101,7 +103,7 @@ func (c *hosted) catchUp(until time.Duration) time.Duration {
 }
 
 func (c *hosted) sendPacket(at time.Duration) {
-	frame, reading := c.pacer.Head(), c.pacer.Due()
+	frame, reading := c.pacer.Head(), c.clock(at)
 	size, flags := min(frame.Left, video.MaxPacket), frame.Payload.flags
 	if size == frame.Left {
 		flags |= video.Last
@@ -128,7 +130,7 @@ func (c *hosted) doChore(at time.Duration) {
 	case c.encoder.Next():
 		c.capture(at)
 	case c.sampler.Next():
-		if sample, ok := c.sampler.Take(c.encoder.Rate()); ok && c.agent != nil {
+		if sample, ok := c.sampler.Take(c.encoder.Rate()); ok && c.agent != nil && !c.frozen {
 			c.agent.AddSample(c.clock(at), sample.Rate, sample.Accuracy)
 			c.wakeAgent()
 		}
@@ -148,7 +150,7 @@ func (c *hosted) refreshAt() time.Duration {
 }
 
 func (c *hosted) capture(at time.Duration) {
-	if c.pacer == nil {
+	if c.pacer == nil || c.frozen {
 		c.encoder.Skip()
 		return
 	}

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"bytes"
 	"net/netip"
 	"time"
 
@@ -18,6 +19,18 @@ type control struct {
 	heading      lease.Rate
 	incidentEnds time.Duration
 	asked        []time.Duration // the requests that wait for one answer
+
+	// While it is frozen.
+	unread       []unread
+	requestWaits bool
+}
+
+// socketBuffer is how many datagrams the kernel keeps for a frozen camera.
+const socketBuffer = 256
+
+type unread struct {
+	from     netip.AddrPort
+	datagram []byte
 }
 
 func (c *hosted) logTime() time.Duration { return c.host.config.Start + c.host.now }
@@ -36,20 +49,24 @@ func (c *hosted) startAgent() {
 }
 
 func (c *hosted) send(to netip.AddrPort, datagram []byte) {
-	if alias, ok := c.host.config.Aliases[to]; ok {
-		to = alias
-	}
 	if !c.muted {
-		c.socket.Send(to, datagram)
+		c.socket.Send(c.host.config.Aliases.resolve(to), datagram)
 	}
 }
 
 func (c *hosted) receive(now time.Duration, from netip.AddrPort, datagram []byte) {
-	h := c.host
-	h.reach(now)
-	if c.agent == nil || c.muted {
-		return
+	c.host.reach(now)
+	switch {
+	case c.agent == nil || c.muted:
+	case !c.frozen:
+		c.take(from, datagram)
+	case len(c.unread) < socketBuffer:
+		c.unread = append(c.unread, unread{from, bytes.Clone(datagram)})
 	}
+}
+
+func (c *hosted) take(from netip.AddrPort, datagram []byte) {
+	h := c.host
 	c.catchUp(h.now)
 	if reading := c.clock(h.now); c.agent.Receive(reading, from, datagram) {
 		c.pacer.Follow(reading, c.agent.Schedule(reading))
@@ -101,6 +118,10 @@ func (c *hosted) noteAllowance(at time.Duration) {
 }
 
 func (c *hosted) requestIncident() {
+	if c.agent == nil || c.frozen {
+		c.requestWaits = c.agent != nil
+		return
+	}
 	h := c.host
 	request := c.agent.RequestIncident(c.clock(h.now), c.incidentEnds-h.now)
 	if len(c.asked) == 0 {

@@ -6,6 +6,7 @@
 package host
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"net/netip"
@@ -40,9 +41,13 @@ type Config struct {
 	IP          netip.Addr       // on which each camera opens its socket
 	Controllers []netip.AddrPort // the station's replicas at the start, as cameras reach them
 	Relay       netip.AddrPort   // the station's relay, if it has one
-	// Aliases maps the address that a node advertises to the one at which cameras reach it through the link.
-	Aliases map[netip.AddrPort]netip.AddrPort
+	Aliases     Aliases
 }
+
+// Aliases maps the address that a node advertises to the one at which it is reached through the link.
+type Aliases map[netip.AddrPort]netip.AddrPort
+
+func (a Aliases) resolve(to netip.AddrPort) netip.AddrPort { return cmp.Or(a[to], to) }
 
 // Peer is another way of setting rates.
 type Peer interface {

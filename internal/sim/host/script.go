@@ -11,12 +11,12 @@ import (
 	"example.com/tidegate/internal/sim/world"
 )
 
-// cue is something that happens to one camera: it enters a phase, or else asks for an incident.
+// cue is something that happens to one camera: it enters a phase, or an event strikes it, or a freeze ends.
 type cue struct {
-	at       time.Duration
-	camera   int
-	phase    *world.Phase
-	incident time.Duration
+	at     time.Duration
+	camera int
+	phase  *world.Phase
+	event  *scenario.Event
 }
 
 // script lists a station's cues in order. At one instant, phases come first.
@@ -28,9 +28,13 @@ func script(truth *world.Station) (cues []cue) {
 		}
 	}
 	for _, event := range truth.Events {
-		if event.Do == scenario.Incident {
-			for _, index := range event.Struck {
-				cues = append(cues, cue{at: event.At, camera: index, incident: event.For})
+		if event.Do != scenario.Incident && event.Do != scenario.Freeze {
+			continue
+		}
+		for _, index := range event.Struck {
+			cues = append(cues, cue{at: event.At, camera: index, event: event.Event})
+			if event.Do == scenario.Freeze {
+				cues = append(cues, cue{at: event.Until(), camera: index})
 			}
 		}
 	}
@@ -40,10 +44,15 @@ func script(truth *world.Station) (cues []cue) {
 
 func (c *hosted) play(cue cue) {
 	c.catchUp(cue.at - 1)
-	if cue.phase != nil {
+	switch {
+	case cue.phase != nil:
 		c.enter(cue.phase)
-	} else if c.agent != nil {
-		c.incidentEnds = max(c.incidentEnds, cue.at+cue.incident)
+	case cue.event == nil:
+		c.thaw()
+	case cue.event.Do == scenario.Freeze:
+		c.freeze(cue.event.Until())
+	default:
+		c.incidentEnds = max(c.incidentEnds, cue.event.Until())
 		c.requestIncident()
 	}
 	c.noteAllowance(cue.at)
@@ -96,4 +105,30 @@ func (c *hosted) resumeIncident() {
 	if c.incidentEnds > h.now {
 		c.requestIncident()
 	}
+}
+
+// freeze stops the camera's process, though not its clock.
+func (c *hosted) freeze(until time.Duration) {
+	if !c.frozen {
+		c.host.config.Log.Write(&record.Freeze{At: c.logTime(), Camera: c.id(), Frozen: true})
+	}
+	c.frozen, c.thawsAt = true, max(c.thawsAt, until)
+}
+
+// thaw lets the camera go on: first with what it was about to send, then with what came meanwhile.
+func (c *hosted) thaw() {
+	h := c.host
+	if !c.frozen || h.now < c.thawsAt {
+		return
+	}
+	c.frozen = false
+	h.config.Log.Write(&record.Freeze{At: c.logTime(), Camera: c.id()})
+	for _, waiting := range c.unread {
+		c.take(waiting.from, waiting.datagram)
+	}
+	c.unread = nil
+	if c.requestWaits && c.incidentEnds > h.now {
+		c.requestIncident()
+	}
+	c.requestWaits = false
 }

@@ -1,0 +1,127 @@
+package camera
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/tidegate/internal/lease"
+)
+
+const testDeadline = 500 * ms
+
+// allowance is the promise on rates, kept the slow way: a bucket of one packet and 10 ms, filled every 100 µs.
+type allowance struct{ bytes float64 }
+
+const allowanceStep = 100 * time.Microsecond
+
+func (a *allowance) pass(rate Rate) {
+	perSecond := float64(rate) * 125
+	a.bytes = min(a.bytes+perSecond*allowanceStep.Seconds(), MaxPacket+perSecond*0.010)
+}
+
+func TestPacerKeepsToAnySeriesOfGrantsHoweverLateItIsCalled(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		pacer, held := NewPacer[struct{}](0, testDeadline), terms{}
+		var schedule Schedule
+		var bucket allowance
+		var stalledUntil time.Duration
+		sent := 0
+		for now := time.Duration(0); now < 20*time.Second; now += allowanceStep {
+			if random.IntN(1500) == 0 {
+				grant := grantAt(uint64(now), now)
+				grant.Limit, grant.Pause = Rate(random.IntN(2)*random.IntN(40_000)), random.IntN(10) == 0
+				held.takeGrant(grant)
+				schedule = held.schedule(now)
+				pacer.Follow(now, schedule)
+			}
+			if now%(50*ms) == 0 { // an encoder that ignores its target
+				pacer.Plan(now)
+				pacer.Push(now, Frame[struct{}]{Captured: now, Left: 1 + random.IntN(100_000), Key: true})
+			}
+			if random.IntN(500) == 0 {
+				stalledUntil = now + time.Duration(random.Int64N(int64(40*ms)))
+			}
+			for now >= stalledUntil && pacer.Due() <= now {
+				size := min(pacer.Head().Left, MaxPacket)
+				pacer.Sent(now, size)
+				sent += size
+				if bucket.bytes -= float64(size); bucket.bytes < 0 {
+					t.Fatalf("seed %d: %.0f bytes too many at %v", seed, -bucket.bytes, now)
+				}
+			}
+			rate, _ := schedule.At(now)
+			bucket.pass(rate)
+		}
+		if sent < 20*125*int(Floor) {
+			t.Errorf("seed %d: only %d bytes left", seed, sent)
+		}
+	}
+}
+
+// drain sends what is due until a time, always late by the same amount, and returns the bytes.
+func drain(pacer *Pacer[struct{}], until, late time.Duration) (bytes int) {
+	for now := time.Duration(0); pacer.Due() <= until; {
+		if pacer.Due() > now {
+			now = pacer.Due() + late
+		}
+		size := min(pacer.Head().Left, MaxPacket)
+		pacer.Sent(now, size)
+		bytes += size
+	}
+	return bytes
+}
+
+func TestLateTimersCostNoRate(t *testing.T) {
+	pacer := NewPacer[struct{}](0, testDeadline)
+	pacer.Follow(0, Constant(8000))
+	pacer.Push(0, Frame[struct{}]{Left: 10_000_000, Key: true})
+	if sent := drain(pacer, time.Second, 3*ms); sent < 990_000 {
+		t.Errorf("%d bytes left in a second at 8 Mbps", sent)
+	}
+}
+
+func TestRenewalsAddNoAllowance(t *testing.T) {
+	pacer := NewPacer[struct{}](0, testDeadline)
+	pacer.Push(0, Frame[struct{}]{Left: 10_000_000, Key: true})
+	sent := 0
+	for now := time.Duration(0); now < time.Second; now += 50 * time.Microsecond {
+		pacer.Follow(now, Constant(800))
+		sent += drain(pacer, now+50*time.Microsecond, 0)
+	}
+	if sent > 100_000 || sent < 97_000 {
+		t.Errorf("%d bytes left in a second at 0.8 Mbps", sent)
+	}
+}
+
+func TestAnEncoderThatIgnoresACutFillsNoMemory(t *testing.T) {
+	pacer := NewPacer[struct{}](0, testDeadline)
+	const frameBytes = 8000 * 125 / 15
+	for frame := range 900 {
+		now := time.Duration(frame) * time.Second / 15
+		drain(pacer, now, 0)
+		pacer.Plan(now)
+		pacer.Push(now, Frame[struct{}]{Captured: now, Left: frameBytes, Key: frame%30 == 0})
+		if len(pacer.frames) > 8 {
+			t.Fatalf("%d frames wait after %v", len(pacer.frames), now)
+		}
+	}
+}
+
+func TestAPausedCameraResumesWithAKeyFrame(t *testing.T) {
+	pacer := NewPacer[struct{}](0, testDeadline)
+	pacer.Push(0, Frame[struct{}]{Left: 5000, Key: true})
+	var held terms
+	held.order.Pause = true
+	pacer.Follow(0, held.schedule(0))
+	if plan := pacer.Plan(10 * ms); plan != (Plan{Discarded: 5000}) {
+		t.Errorf("while paused: %+v", plan)
+	}
+	if plan := pacer.Plan(lease.BrakeLife); !plan.Key || plan.Target < Floor {
+		t.Errorf("after the pause: %+v", plan)
+	}
+	if pacer.Push(lease.BrakeLife, Frame[struct{}]{Captured: lease.BrakeLife, Left: 100}) {
+		t.Error("a frame that cannot be decoded was queued")
+	}
+}
