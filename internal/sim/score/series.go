@@ -28,7 +28,7 @@ func (j *judge) plot(step int, capacity, allowed float64) {
 	add(&s.Allowed, allowed)
 	add(&s.Carried, float64(j.Link.VideoBytes[step])*8/1e6/(to-from).Seconds())
 	add(&s.QueueMs, *millis(j.Link.PeakWait[step]))
-	add(&s.LostPct, orZero(total(j.accounts[max(step+1-lossSteps, 0):]).lostPct()))
+	add(&s.LostPct, OrZero(total(j.accounts[max(step+1-lossSteps, 0):]).lostPct()))
 	if len(j.Ledger) > 0 {
 		var entry Commitment
 		if j.entry > 0 {

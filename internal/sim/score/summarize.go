@@ -63,7 +63,7 @@ func Summarize(run Run) (*Result, error) {
 	}}
 	s := &result.Summary
 	s.HarnessLagMs.P99 = run.Lag.millis(0.99)
-	s.TimingsUnreliable = orZero(s.HarnessLagMs.P99) > *millis(reliableLag)
+	s.TimingsUnreliable = OrZero(s.HarnessLagMs.P99) > *millis(reliableLag)
 	s.addAccuracy(stations, g)
 	s.addLinks(stations)
 	s.addRates(stations, g)

@@ -122,7 +122,8 @@ func greater(a, b *float64) *float64 {
 	return a
 }
 
-func orZero(value *float64) float64 {
+// OrZero is a figure, or 0 if there was nothing to measure.
+func OrZero(value *float64) float64 {
 	if value == nil {
 		return 0
 	}
