@@ -4,33 +4,32 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/tidegate/internal/directory"
 	"example.com/tidegate/internal/sim/scenario"
 )
 
-// placeReplicas evens out the cameras that nodes host, and those that they lead.
-func (p *Plan) placeReplicas() {
-	controllers := p.Scenario.Controllers
-	hosted, led := make([]int, len(p.Nodes)), make([]int, len(p.Nodes))
-	for _, i := range largestFirst(p.Scenario) {
+// placeReplicas puts the stations where the directory would.
+func (p *Plan) placeReplicas() error {
+	stations := make([]*directory.Station, len(p.Stations))
+	for i := range stations {
+		spec := &p.Scenario.Stations[i]
+		stations[i] = &directory.Station{Name: spec.Name, CameraCount: spec.Cameras()}
+	}
+	empty := directory.State{Cluster: p.cluster()}
+	if err := empty.Place(stations); err != nil {
+		return err
+	}
+	for i, station := range stations {
 		var nodes []int
-		if controllers.OnSite {
-			nodes = span(i*controllers.Replicas, controllers.Replicas)
-		} else {
-			nodes = span(0, len(p.Nodes))
-			slices.SortStableFunc(nodes, func(a, b int) int { return cmp.Compare(hosted[a], hosted[b]) })
-			nodes = nodes[:controllers.Replicas]
+		for _, id := range station.Nodes {
+			nodes = append(nodes, Index(id))
 		}
-		slices.SortFunc(nodes, func(a, b int) int { return cmp.Or(cmp.Compare(led[a], led[b]), cmp.Compare(a, b)) })
-		if first := slices.Index(nodes, 0); controllers.LeadersTogether && first > 0 {
+		if first := slices.Index(nodes, 0); p.Scenario.Controllers.LeadersTogether && first > 0 {
 			nodes[0], nodes[first] = nodes[first], nodes[0]
-		}
-		cameras := p.Scenario.Stations[i].Cameras()
-		led[nodes[0]] += cameras
-		for _, node := range nodes {
-			hosted[node] += cameras
 		}
 		p.Stations[i].Replicas = nodes
 	}
+	return nil
 }
 
 func largestFirst(s *scenario.Scenario) []int {

@@ -63,7 +63,7 @@ type Layout struct {
 const PortsPerNode = 3
 
 // New lays a scenario out.
-func New(s *scenario.Scenario, policy Policy, secret wire.Secret, layout Layout) *Plan {
+func New(s *scenario.Scenario, policy Policy, secret wire.Secret, layout Layout) (*Plan, error) {
 	p := &Plan{Scenario: s, Policy: policy, Secret: secret, Stations: make([]Station, len(s.Stations))}
 	cameras := make([]int, len(layout.StationHosts))
 	for _, i := range largestFirst(s) {
@@ -75,11 +75,11 @@ func New(s *scenario.Scenario, policy Policy, secret wire.Secret, layout Layout)
 			p.Stations[i].Outside = layout.StationHosts[host]
 		}
 	}
-	if policy == Tidegate {
-		p.addNodes(layout)
-		p.placeReplicas()
+	if policy != Tidegate {
+		return p, nil
 	}
-	return p
+	p.addNodes(layout)
+	return p, p.placeReplicas()
 }
 
 func (p *Plan) addNodes(layout Layout) {
@@ -97,8 +97,7 @@ func (p *Plan) addNodes(layout Layout) {
 	}
 }
 
-// Directory is the cluster's first state.
-func (p *Plan) Directory() *directory.State {
+func (p *Plan) cluster() directory.Cluster {
 	cluster := directory.Cluster{Replicas: p.Scenario.Controllers.Replicas}
 	for i, node := range p.Nodes {
 		cluster.Nodes = append(cluster.Nodes, directory.Node{
@@ -108,11 +107,16 @@ func (p *Plan) Directory() *directory.State {
 			cluster.Members = append(cluster.Members, ID(i))
 		}
 	}
+	return cluster
+}
+
+// Directory is the cluster's first state.
+func (p *Plan) Directory() *directory.State {
 	stations := make([]inventory.Station, len(p.Stations))
 	for i := range stations {
 		stations[i] = world.Inventory(p.Scenario, i)
 	}
-	return directory.Found(cluster, stations, func(station inventory.Station) (ids []uint32) {
+	return directory.Found(p.cluster(), stations, func(station inventory.Station) (ids []uint32) {
 		for _, node := range p.Stations[Index(station.ID)].Replicas {
 			ids = append(ids, ID(node))
 		}
