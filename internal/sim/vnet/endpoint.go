@@ -43,10 +43,8 @@ func (s *socket) Addr() netip.AddrPort { return s.addr }
 
 func (s *socket) Send(to netip.AddrPort, payload []byte) {
 	p := s.owner
-	if p.stallBefore != nil && p.stallBefore(payload) {
-		p.stallBefore = nil
-		p.Pause()
-		p.network.At(p.network.now+p.stallFor, p.Resume)
+	if p.tap != nil {
+		p.tap(to, payload)
 	}
 	if target := p.network.sockets[to]; target != nil {
 		p.send(target, s.addr, payload)

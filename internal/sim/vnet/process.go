@@ -24,11 +24,10 @@ type Process struct {
 	woken   bool
 	killed  bool
 
-	pauses      int      // pauses in force, which may overlap
-	backlog     []func() // what happened during them, in order
-	heldBack    int      // datagrams in the backlog
-	stallBefore func(payload []byte) bool
-	stallFor    time.Duration
+	pauses   int      // pauses in force, which may overlap
+	backlog  []func() // what happened during them, in order
+	heldBack int      // datagrams in the backlog
+	tap      func(to netip.AddrPort, payload []byte)
 }
 
 // NewProcess returns a process that does nothing until Run.
@@ -68,11 +67,9 @@ func (p *Process) Resume() {
 	p.wake()
 }
 
-// StallBefore pauses the process for a while just before it next sends a datagram that matches. That datagram, and
-// all that it sends in the rest of the same call, leave when it resumes.
-func (p *Process) StallBefore(matches func(payload []byte) bool, pause time.Duration) {
-	p.stallBefore, p.stallFor = matches, pause
-}
+// Tap shows every datagram that the process is about to send, until the next Tap. If see pauses the process, that
+// datagram, and all that it sends in the rest of the same call, leave when it resumes.
+func (p *Process) Tap(see func(to netip.AddrPort, payload []byte)) { p.tap = see }
 
 // After calls do in the process after a delay, or when it next runs, and then advances its actor.
 func (p *Process) After(delay time.Duration, do func(now time.Duration)) {

@@ -62,9 +62,14 @@ func TestPausedProcessIsSilentAndThenCatchesUp(t *testing.T) {
 	expectHeard(t, b, "0s at 0s", "1s at 2.5s", "2s at 2.5s")
 }
 
-func TestStallHoldsTheMatchingDatagram(t *testing.T) {
+func TestPauseInATapHoldsTheDatagram(t *testing.T) {
 	network, a, b := pair(t)
-	a.process.StallBefore(func(payload []byte) bool { return string(payload) == "1s" }, 700*time.Millisecond)
+	a.process.Tap(func(_ netip.AddrPort, payload []byte) {
+		if string(payload) == "1s" {
+			a.process.Pause()
+			network.At(1700*time.Millisecond, a.process.Resume)
+		}
+	})
 	network.RunUntil(2500 * time.Millisecond)
 	expectHeard(t, b, "0s at 0s", "1s at 1.7s", "2s at 2s")
 }
