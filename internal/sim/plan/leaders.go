@@ -71,3 +71,13 @@ func (p *Plan) ranked(station int, leaders Leaders) []int {
 	}
 	return slices.Concat(first, running, down)
 }
+
+// Settled says whether every station is led by the node that should lead it.
+func (p *Plan) Settled(leaders Leaders) bool {
+	for station, claim := range leaders.Claims {
+		if claim.Term == 0 || claim.Node != p.Stations[station].Replicas[0] {
+			return false
+		}
+	}
+	return true
+}

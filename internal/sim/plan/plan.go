@@ -30,11 +30,12 @@ const (
 
 // Plan is a scenario laid out under one policy. It is plain data, from which any process can build its part.
 type Plan struct {
-	Scenario *scenario.Scenario
-	Policy   Policy
-	Secret   wire.Secret
-	Nodes    []Node // none under a peer's policy
-	Stations []Station
+	Scenario  *scenario.Scenario
+	Policy    Policy
+	Secret    wire.Secret
+	FirstPort uint16 // of the nodes on each host, and of each link on its LAN
+	Nodes     []Node // none under a peer's policy
+	Stations  []Station
 }
 
 // Node is where a controller stands.
@@ -42,6 +43,7 @@ type Node struct {
 	Name               string
 	Site               string // its station, if it stands on site
 	Control, Peer, API netip.AddrPort
+	Spare              bool // it runs, but the directory does not know it yet
 }
 
 // Station is where a station's cameras, link and meter stand.
@@ -57,6 +59,8 @@ type Layout struct {
 	NodeHosts, StationHosts []netip.Addr
 	// FirstPort starts the PortsPerNode ports of each node on a host.
 	FirstPort uint16
+	// Spares are further central nodes, which a test may add to the cluster.
+	Spares int
 }
 
 // PortsPerNode counts a node's ports: for cameras, for peers and for the API.
@@ -64,7 +68,7 @@ const PortsPerNode = 3
 
 // New lays a scenario out.
 func New(s *scenario.Scenario, policy Policy, secret wire.Secret, layout Layout) (*Plan, error) {
-	p := &Plan{Scenario: s, Policy: policy, Secret: secret, Stations: make([]Station, len(s.Stations))}
+	p := &Plan{Scenario: s, Policy: policy, Secret: secret, FirstPort: layout.FirstPort, Stations: make([]Station, len(s.Stations))}
 	cameras := make([]int, len(layout.StationHosts))
 	for _, i := range largestFirst(s) {
 		lan := netip.AddrFrom4([4]byte{127, byte(1 + i>>16), byte(i >> 8), byte(i)})
@@ -84,25 +88,36 @@ func New(s *scenario.Scenario, policy Policy, secret wire.Secret, layout Layout)
 
 func (p *Plan) addNodes(layout Layout) {
 	hosts := len(layout.NodeHosts)
-	for i, name := range p.Scenario.NodeNames() {
+	names := p.Scenario.NodeNames()
+	founders := len(names)
+	for spare := range layout.Spares {
+		names = append(names, fmt.Sprint("spare-", spare+1))
+	}
+	for i, name := range names {
 		host, port := layout.NodeHosts[i%hosts], layout.FirstPort+uint16(i/hosts*PortsPerNode)
 		node := Node{
-			Name: name, Control: netip.AddrPortFrom(host, port), Peer: netip.AddrPortFrom(host, port+1),
+			Name: name, Spare: i >= founders, Control: netip.AddrPortFrom(host, port), Peer: netip.AddrPortFrom(host, port+1),
 			API: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port+2),
 		}
-		if controllers := p.Scenario.Controllers; controllers.OnSite {
+		if controllers := p.Scenario.Controllers; controllers.OnSite && !node.Spare {
 			node.Site = p.Scenario.Stations[i/controllers.Replicas].Name
 		}
 		p.Nodes = append(p.Nodes, node)
 	}
 }
 
+// DirectoryNode is a node as the directory knows it.
+func (p *Plan) DirectoryNode(index int) directory.Node {
+	node := p.Nodes[index]
+	return directory.Node{ID: ID(index), Name: node.Name, Site: node.Site, Peer: node.Peer.String(), Control: node.Control}
+}
+
 func (p *Plan) cluster() directory.Cluster {
 	cluster := directory.Cluster{Replicas: p.Scenario.Controllers.Replicas}
 	for i, node := range p.Nodes {
-		cluster.Nodes = append(cluster.Nodes, directory.Node{
-			ID: ID(i), Name: node.Name, Site: node.Site, Peer: node.Peer.String(), Control: node.Control,
-		})
+		if !node.Spare {
+			cluster.Nodes = append(cluster.Nodes, p.DirectoryNode(i))
+		}
 		if i < cluster.Replicas {
 			cluster.Members = append(cluster.Members, ID(i))
 		}

@@ -1,0 +1,53 @@
+package process
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+
+	"example.com/tidegate/internal/sim/plan"
+	"example.com/tidegate/internal/sim/scenario"
+)
+
+// Ports are drawn from below those that the kernel hands out, so that none is taken while its node is down.
+const (
+	lowestPort  = 10_000
+	highestPort = 32_000
+)
+
+// LocalLayout puts a whole run on this machine, on ports that are free.
+func LocalLayout(s *scenario.Scenario) (plan.Layout, error) {
+	count := len(s.NodeNames()) * plan.PortsPerNode
+	if count > (highestPort-lowestPort)/2 {
+		return plan.Layout{}, fmt.Errorf("%d nodes are too many for one machine", len(s.NodeNames()))
+	}
+	loopback := netip.AddrFrom4([4]byte{127, 0, 0, 1})
+	var err error
+	for range 50 {
+		first := lowestPort + rand.IntN(highestPort-lowestPort-count)
+		if err = portsFree(loopback, first, count); err == nil {
+			return plan.Layout{NodeHosts: []netip.Addr{loopback}, FirstPort: uint16(first)}, nil
+		}
+	}
+	return plan.Layout{}, fmt.Errorf("found no %d free ports in a row: %w", count, err)
+}
+
+func portsFree(host netip.Addr, first, count int) error {
+	for port := first; port < first+count; port++ {
+		addr := netip.AddrPortFrom(host, uint16(port)).String()
+		stream, err := net.Listen("tcp", addr)
+		if err != nil {
+			return err
+		}
+		datagrams, err := net.ListenPacket("udp", addr)
+		if err == nil {
+			err = datagrams.Close()
+		}
+		if err := errors.Join(err, stream.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
