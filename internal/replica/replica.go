@@ -54,6 +54,8 @@ type Config struct {
 	// Random must give other numbers at every start of the node: they tell its lives and its disks apart.
 	Random *rand.Rand
 	Log    *slog.Logger // nil logs nothing
+	// Name, if set, names a node in Status.Waiting.
+	Name func(node NodeID) string
 	// Open makes the empty machine of a replica that this node gains, or finds on its disk.
 	Open func(group uint32) Machine
 	// Close says that the node has lost its replica of a group.

@@ -1,0 +1,189 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// groupSilence is how long a leader on a live node may say nothing to its group.
+	groupSilence = 1200 * time.Millisecond
+	// turn is the head start that each voter has over the next in line, once they have lost their leader.
+	turn = 3 * tick
+	// orderly is how long voters keep to that order. After it they campaign at random, in case the first cannot win.
+	orderly = 500 * time.Millisecond
+	// ballot is the least time allowed for votes to come in.
+	ballot = 100 * time.Millisecond
+)
+
+// election holds a replica's timers for finding a leader.
+type election struct {
+	heardAt      time.Duration // from the leader; on a leader, when its log last grew
+	leaderlessAt time.Duration
+	campaignAt   time.Duration
+}
+
+// setRole notes a change in Raft's state or leader.
+func (g *group) setRole(state raft.StateType, leader uint64) {
+	h, hadLeader := g.host, g.leader != 0
+	changed := state != g.state
+	g.state, g.leader = state, leader
+	if hadLeader && leader == 0 {
+		g.election.leaderlessAt = h.clock
+		g.election.campaignAt = max(g.election.campaignAt, h.clock+time.Duration(g.rank(g.member))*turn)
+	}
+	switch {
+	case leader != 0 && state != raft.StateLeader:
+		g.election.campaignAt = 0
+	case changed && state == raft.StateCandidate:
+		g.awaitBallot()
+	case changed && state == raft.StateLeader:
+		g.election.campaignAt, g.lead, h.peersStale = 0, leadership{since: h.clock, majorityAt: h.clock}, true
+		if len(g.log.entries) > 0 {
+			h.stats.Elections++
+		}
+		h.log.Debug("elected", "group", g.id, "term", g.log.term)
+	}
+}
+
+func (g *group) tickFollower() {
+	h := g.host
+	if g.leader != 0 && h.clock-g.election.heardAt > groupSilence {
+		g.forgetLeader()
+	}
+	if g.leader != 0 {
+		return
+	}
+	g.campaignIfDue()
+	if g.log.blank() || g.leaderless() > orderly {
+		g.tickSurvey()
+	}
+	if g.leaderless() > 2*orderly && g.doubt == nil && g.votes(g.member) && g.log.last().before(g.floor) {
+		g.beginDoubt() // the log that set the floor may have died with its node
+	}
+}
+
+func (g *group) leaderless() time.Duration { return g.host.clock - g.election.leaderlessAt }
+
+func (g *group) forgetLeader() {
+	_ = g.raft.ForgetLeader() // never fails
+	g.drain()
+}
+
+// peerChanged reacts to a peer's death or return.
+func (g *group) peerChanged(p *peer) {
+	switch {
+	case g.state == raft.StateLeader:
+		for _, member := range g.members() {
+			if nodeOf(member) == p.id {
+				g.raft.ReportUnreachable(member)
+			}
+		}
+		g.lead.choresAt = 0
+	case nodeOf(g.leader) == p.id && !p.alive:
+		g.forgetLeader()
+		g.campaignIfDue()
+	case g.leader == 0 && p.alive && slices.Contains(g.associates(), p.id):
+		g.ask(p.id)
+	}
+}
+
+// eligible reports whether this replica may stand for election.
+func (g *group) eligible() bool {
+	return g.doubt == nil && g.votes(g.member) && !g.log.last().before(g.floor) && g.host.disk.err == nil
+}
+
+func (g *group) majorityAlive() bool {
+	alive := 0
+	for _, voter := range g.voters() {
+		if g.host.Alive(nodeOf(voter)) {
+			alive++
+		}
+	}
+	return alive >= majorityOf(g.voters())
+}
+
+// campaignIfDue asks for pre-votes, which disturb nobody. A voter that still has a leader ignores them.
+func (g *group) campaignIfDue() {
+	h := g.host
+	if g.leader != 0 || h.clock < g.election.campaignAt || !g.eligible() || !g.majorityAlive() {
+		return
+	}
+	g.election.campaignAt = h.clock + tick/2
+	if g.leaderless() > orderly {
+		g.election.campaignAt += time.Duration(h.config.Random.Int64N(int64(2 * ballot)))
+	}
+	_ = g.raft.Campaign() // never fails
+	g.drain()
+}
+
+// awaitBallot leaves a candidate time to win, for which a majority must sync its votes.
+func (g *group) awaitBallot() {
+	h := g.host
+	var lags []time.Duration
+	for _, voter := range g.voters() {
+		if h.Alive(nodeOf(voter)) {
+			lags = append(lags, h.headerOf(nodeOf(voter)).syncLag)
+		}
+	}
+	wait := ballot + min(g.leaderless()/4, time.Second) + time.Duration(h.config.Random.Int64N(int64(ballot)))
+	if slices.Sort(lags); len(lags) > 0 {
+		wait += 3 * lags[min(majorityOf(g.voters()), len(lags))-1]
+	}
+	g.election.campaignAt = h.clock + wait
+}
+
+// rank is a voter's place in line. The preferred leader comes first, and nodes that are unfit last. The others'
+// order turns with the group's id, which spreads a dead node's groups evenly.
+func (g *group) rank(member uint64) int {
+	var line []NodeID
+	for _, voter := range g.voters() {
+		if node := nodeOf(voter); g.host.Alive(node) && g.host.headerOf(node).able() {
+			line = append(line, node)
+		}
+	}
+	at := slices.Index(line, nodeOf(member))
+	if at < 0 {
+		return len(line)
+	}
+	first := slices.Index(line, g.placement.preferred())
+	if first < 0 {
+		first = int(g.id) % len(line)
+	}
+	return (at - first + len(line)) % len(line)
+}
+
+// admitCandidate reports whether Raft should consider a request for a vote or pre-vote.
+func (g *group) admitCandidate(m *pb.Message) bool {
+	theirs, mine := position{Term: m.GetLogTerm(), Index: m.GetIndex()}, g.log.last()
+	if theirs.before(g.floor) {
+		return false
+	}
+	if m.GetType() == pb.MsgVote {
+		if m.GetTerm() > g.log.term && !theirs.before(mine) {
+			g.awaitBallot()
+		}
+		return true
+	}
+	if m.GetFrom() == g.leader {
+		g.forgetLeader()
+	}
+	switch {
+	case g.leader != 0:
+		return g.state == raft.StateLeader && !g.majorityAlive()
+	case g.leaderless() > orderly || m.GetTerm() <= g.log.term:
+	case g.state == raft.StateCandidate || g.election.campaignAt > g.host.clock+ballot && g.log.vote != m.GetFrom():
+		return false // a ballot is under way
+	case theirs.before(mine):
+		g.election.campaignAt = 0 // the sender cannot win without this vote
+		g.campaignIfDue()
+	case g.state == raft.StatePreCandidate && theirs == mine && g.rank(g.member) < g.rank(m.GetFrom()):
+		return false // or both would stand, and split the vote
+	default:
+		g.election.campaignAt = max(g.election.campaignAt, g.host.clock+turn)
+	}
+	return true
+}

@@ -1,0 +1,176 @@
+package replica
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	// handOverLimit is the time allowed for finding an heir, and again for it to stand. Proposals fail during the second.
+	handOverLimit = 120 * time.Millisecond
+	// handOverRetry is the pause between hand-overs that can wait.
+	handOverRetry = time.Second
+	// unfitFor is how long a node's disk must be slow or failing before it gives up its leads.
+	unfitFor = 500 * time.Millisecond
+	// steadyFor is how long the preferred leader must have been alive before it gets the lead back.
+	steadyFor = 2 * time.Second
+	// A replica whose machine gave up the lead shuns it for minShun, and twice as long each time that this recurs.
+	minShun = 10 * time.Second
+	maxShun = 5 * time.Minute
+)
+
+// fitness is how well a replica says it would lead.
+type fitness uint8
+
+const (
+	unable   fitness = iota
+	slow             // its disk is
+	shunning         // it led lately, and its machine found that useless
+	cold
+	ready
+)
+
+// handOver is a leader's search for an heir.
+type handOver struct {
+	active  bool
+	least   fitness // that the heir needs
+	only    NodeID  // the one acceptable heir, or 0 for any
+	since   time.Duration
+	chosen  bool // Raft is transferring the lead
+	retryAt time.Duration
+}
+
+type shun struct{ until, length time.Duration }
+
+// HandOver gives the lead to the fittest peer, if there is one, and keeps this replica from getting it back soon.
+func (h *Host) HandOver(group uint32) {
+	g := h.groupByID[group]
+	if g == nil || g.state != raft.StateLeader {
+		return
+	}
+	if h.clock > g.shun.until+maxShun {
+		g.shun.length = 0
+	}
+	if h.clock >= g.shun.until {
+		g.shun.length = min(max(2*g.shun.length, minShun), maxShun)
+	}
+	g.shun.until = h.clock + g.shun.length
+	if handOver := g.lead.handOver; !handOver.active || handOver.only != 0 && !handOver.chosen {
+		g.seekHeir(slow, 0)
+	}
+}
+
+// Retire hands over every lead, and takes no more.
+func (h *Host) Retire() {
+	h.retiring = true
+	for _, g := range h.groups {
+		g.lead.choresAt, g.lead.handOver.retryAt = 0, 0
+	}
+}
+
+// Retired reports whether the node can stop unnoticed: each group that it votes in has another leader, or no
+// other live voter.
+func (h *Host) Retired() bool {
+	return !slices.ContainsFunc(h.groups, func(g *group) bool {
+		return g.votes(g.member) && (g.leader == 0 || g.leader == g.member) && g.majorityAlive() && len(g.voters()) > 1
+	})
+}
+
+func (g *group) fitness() fitness {
+	h := g.host
+	warmer, learns := g.machine.(Warmer)
+	switch {
+	case h.retiring || !g.eligible():
+		return unable
+	case h.syncLag() >= slowSync:
+		return slow
+	case h.clock < g.shun.until:
+		return shunning
+	case learns && !warmer.Warm(h.now):
+		return cold
+	}
+	return ready
+}
+
+// considerHandOver starts a hand-over if this node should not lead, or another is preferred.
+func (g *group) considerHandOver() {
+	h, self := g.host, g.host.config.Node
+	if g.lead.handOver.active || h.clock < g.lead.handOver.retryAt || g.told.leadTerm == 0 {
+		return
+	}
+	preferred := g.placement.preferred()
+	switch {
+	case h.retiring:
+		g.seekHeir(slow, 0)
+		g.lead.handOver.retryAt = 0
+	case h.clock-h.fitAt > unfitFor:
+		g.seekHeir(cold, 0)
+	case preferred == 0 || preferred == self:
+	case !slices.Contains(g.placement.Voters, self):
+		if g.canSpare(g.member) {
+			g.seekHeir(ready, 0)
+		}
+	case h.sinceBusy > 0 && h.Alive(preferred) && h.clock-max(h.peer(preferred).upAt, g.lead.since) >= steadyFor:
+		h.sinceBusy = 0 // one a tick, since a new leader's first epoch is its dearest
+		g.seekHeir(ready, preferred)
+	}
+}
+
+func (g *group) seekHeir(least fitness, only NodeID) {
+	h := g.host
+	g.lead.handOver = handOver{active: true, least: least, only: only, since: h.clock, retryAt: h.clock + handOverRetry}
+	for _, voter := range g.voters() {
+		if node := nodeOf(voter); voter != g.member && (only == 0 || node == only) {
+			g.ask(node)
+		}
+	}
+}
+
+func (g *group) tickHandOver() {
+	handOver := &g.lead.handOver
+	switch waited := g.host.clock - handOver.since; {
+	case !handOver.active:
+	case waited > handOverLimit:
+		g.raft.TransferLeader(g.member) // calls off a transfer
+		handOver.active = false
+	case waited >= tick:
+		g.chooseHeir(true)
+	}
+}
+
+// chooseHeir transfers the lead to the fittest voter that has answered. Unless impatient, it waits for all live ones.
+func (g *group) chooseHeir(impatient bool) {
+	h, handOver := g.host, &g.lead.handOver
+	if !handOver.active || handOver.chosen {
+		return
+	}
+	var heirs []*standing
+	for _, voter := range g.voters() {
+		node := nodeOf(voter)
+		if voter == g.member || !h.Alive(node) || handOver.only != 0 && node != handOver.only {
+			continue
+		}
+		switch s := g.survey.of(node); {
+		case s == nil || s.heardAt < handOver.since:
+			if !impatient {
+				return
+			}
+		case s.Member == voter && s.Fitness >= handOver.least && g.upToDate(voter):
+			heirs = append(heirs, s)
+		}
+	}
+	if len(heirs) == 0 {
+		return
+	}
+	heir := slices.MaxFunc(heirs, func(a, b *standing) int {
+		return cmp.Or(cmp.Compare(a.Fitness, b.Fitness), cmp.Compare(b.ShunMillis, a.ShunMillis),
+			cmp.Compare(g.rank(b.Member), g.rank(a.Member)))
+	})
+	handOver.chosen, handOver.since = true, h.clock
+	h.stats.HandOvers++
+	g.raft.TransferLeader(heir.Member)
+	g.drain()
+}

@@ -1,0 +1,102 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+)
+
+// Stats returns the counters.
+func (h *Host) Stats() Stats {
+	stats := h.stats
+	stats.SyncLag, stats.DiskError = h.syncLag(), h.disk.err
+	return stats
+}
+
+// Leader is the node that leads a group, as far as this one knows, or 0.
+func (h *Host) Leader(group uint32) NodeID {
+	if g := h.groupByID[group]; g != nil {
+		return nodeOf(g.leader)
+	}
+	return 0
+}
+
+// Status describes this node's replica of a group, if it has one.
+func (h *Host) Status(group uint32) (Status, bool) {
+	g := h.groupByID[group]
+	if g == nil {
+		return Status{}, false
+	}
+	status := Status{
+		Leader: nodeOf(g.leader), Leading: g.told.leadTerm != 0, Applied: g.log.at(g.log.applied).seq(), Last: g.log.last().seq(),
+		Voters: nodesOf(g.voters()), Learners: nodesOf(g.log.members.GetLearners()), Placed: g.placed(),
+	}
+	status.Waiting, status.NeedsRecovery = g.waiting()
+	return status, true
+}
+
+const orRecover = "; if that data is lost for good, run tidegate recover"
+
+func (g *group) waiting() (why string, needsRecovery bool) {
+	h := g.host
+	switch {
+	case h.disk.err != nil:
+		return fmt.Sprintf("the disk fails: %v", h.disk.err), false
+	case g.state == raft.StateLeader && g.lead.outrun:
+		return outrunText(positionOf(g.machine.Witnessed()), g.log.last()) + orRecover, true
+	case g.leader != 0:
+		return "", false
+	case g.doubt != nil && g.doubt.recovery != 0:
+		return "recovering: waiting for all earlier leases to expire", false
+	}
+	reached, voters := g.withinReach(), g.best().Voters
+	some, late := outlineOf(reached), g.leaderless() >= fence
+	absent := g.absent(reached, voters)
+	switch {
+	case some.outrun() && (late || len(voters) == 0) && len(absent) > 0:
+		return outrunText(some.witnessed, some.last) + ", so a disk is old or lost: waiting for " + h.names(absent) + orRecover, true
+	case len(voters) == 0 && len(absent) > 0:
+		return "this replica is empty: waiting to hear from " + h.names(absent), late
+	case len(voters) == 0 && (some.outrun() || g.placement.Existing && late):
+		return "every replica is empty, but the group has run before" + orRecover, true
+	case len(voters) == 0:
+		return "founding the group", false
+	case !majorityAmong(reached, voters) && g.leaderless() > orderly+askPeriod:
+		return "no majority: waiting for the data of " + h.names(absent) + orRecover, late
+	case g.doubt != nil:
+		return "this disk may be old: waiting a lease period to hear from " + h.names(g.silentVoters()), false
+	case !slices.Contains(voters, g.member):
+		return "waiting for the leader to admit this replica", false
+	}
+	return "electing a leader", false
+}
+
+// absent lists the nodes whose voters are not among the standings.
+func (g *group) absent(reached []*standing, voters []uint64) []NodeID {
+	if len(voters) == 0 {
+		return slices.DeleteFunc(slices.Clone(g.placement.Voters), func(node NodeID) bool {
+			return slices.ContainsFunc(reached, func(s *standing) bool { return nodeOf(s.Member) == node })
+		})
+	}
+	return nodesOf(slices.DeleteFunc(slices.Clone(voters), func(voter uint64) bool {
+		return slices.ContainsFunc(reached, func(s *standing) bool { return s.Member == voter })
+	}))
+}
+
+func outrunText(witnessed, last position) string {
+	return fmt.Sprintf("cameras have seen grant %v, but the newest log within reach ends at %v", witnessed.seq(), last.seq())
+}
+
+func (h *Host) names(nodes []NodeID) string {
+	names := make([]string, len(nodes))
+	for i, node := range nodes {
+		names[i] = "node " + strconv.FormatUint(uint64(node), 10)
+		if h.config.Name != nil {
+			names[i] = h.config.Name(node)
+		}
+	}
+	return strings.Join(names, ", ")
+}
