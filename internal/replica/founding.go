@@ -30,9 +30,10 @@ func (g *group) tryFounding() {
 		}
 	}
 	all := outlineOf(reached)
-	if len(voters) == len(g.placement.Voters) && g.best().Last.Index == 0 && all.witnessed.Index == 0 {
+	term := max(all.term, uint64(g.placement.Generation)<<generationShift) + 1
+	if len(voters) == len(g.placement.Voters) && g.best().Last.Index == 0 && all.witnessed.Term < term {
 		// The index tells this founding from an earlier one whose founder was wiped before anyone had its snapshot.
-		g.found(position{Term: all.term + 1, Index: all.term + 1}, voters)
+		g.found(position{Term: term, Index: uint64(uint32(term))}, voters)
 	}
 }
 

@@ -40,7 +40,7 @@ type group struct {
 	floor    position // it votes for no log that ends before this, its own included
 	salvage  [][]byte
 
-	touched, proposing, closed bool
+	touched, proposing, claims, closed bool
 }
 
 // told is what the machine last heard about who leads.

@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3"
 )
 
 const (
@@ -17,7 +15,7 @@ const (
 	unfitFor = 500 * time.Millisecond
 	// steadyFor is how long the preferred leader must have been alive before it gets the lead back.
 	steadyFor = 2 * time.Second
-	// A replica whose machine gave up the lead shuns it for minShun, and twice as long each time that this recurs.
+	// A replica that was found useless shuns the lead for minShun, and twice as long each time that this recurs.
 	minShun = 10 * time.Second
 	maxShun = 5 * time.Minute
 )
@@ -28,7 +26,7 @@ type fitness uint8
 const (
 	unable   fitness = iota
 	slow             // its disk is
-	shunning         // it led lately, and its machine found that useless
+	shunning         // it led lately, and a follower found it useless
 	cold
 	ready
 )
@@ -45,10 +43,27 @@ type handOver struct {
 
 type shun struct{ until, length time.Duration }
 
-// HandOver gives the lead to the fittest peer, if there is one, and keeps this replica from getting it back soon.
-func (h *Host) HandOver(group uint32) {
-	g := h.groupByID[group]
-	if g == nil || g.state != raft.StateLeader {
+// Claim asks the group's leader to hand over to this replica, whose machine finds that leader useless.
+// The leader then shuns the lead for a while, even if it is the preferred one.
+func (h *Host) Claim(group uint32) {
+	if g := h.groupByID[group]; g != nil && g.leader != 0 && g.leader != g.member && !g.claims {
+		g.claims = true
+		g.touch()
+	}
+}
+
+// sendClaim passes on a Claim, outside the machine's call.
+func (g *group) sendClaim() {
+	if g.leader != 0 && g.leader != g.member {
+		g.sendStanding(nodeOf(g.leader), false)
+	}
+	g.claims = false
+}
+
+// yieldTo grants a follower's claim.
+func (g *group) yieldTo(s *standing) {
+	h := g.host
+	if g.lead.handOver.chosen || s.Term != g.log.term || s.Fitness == unable || !g.votes(s.Member) || !g.upToDate(s.Member) {
 		return
 	}
 	if h.clock > g.shun.until+maxShun {
@@ -58,9 +73,7 @@ func (h *Host) HandOver(group uint32) {
 		g.shun.length = min(max(2*g.shun.length, minShun), maxShun)
 	}
 	g.shun.until = h.clock + g.shun.length
-	if handOver := g.lead.handOver; !handOver.active || handOver.only != 0 && !handOver.chosen {
-		g.seekHeir(slow, 0)
-	}
+	g.transfer(s.Member)
 }
 
 // Retire hands over every lead, and takes no more.
@@ -135,7 +148,7 @@ func (g *group) tickHandOver() {
 	case !handOver.active:
 	case waited > handOverLimit:
 		g.raft.TransferLeader(g.member) // calls off a transfer
-		handOver.active = false
+		handOver.active, handOver.chosen = false, false
 	case waited >= tick:
 		g.chooseHeir(true)
 	}
@@ -166,11 +179,15 @@ func (g *group) chooseHeir(impatient bool) {
 		return
 	}
 	heir := slices.MaxFunc(heirs, func(a, b *standing) int {
-		return cmp.Or(cmp.Compare(a.Fitness, b.Fitness), cmp.Compare(b.ShunMillis, a.ShunMillis),
-			cmp.Compare(g.rank(b.Member), g.rank(a.Member)))
+		return cmp.Or(cmp.Compare(a.Fitness, b.Fitness), cmp.Compare(g.rank(b.Member), g.rank(a.Member)))
 	})
-	handOver.chosen, handOver.since = true, h.clock
+	g.transfer(heir.Member)
+}
+
+func (g *group) transfer(heir uint64) {
+	h := g.host
+	g.lead.handOver = handOver{active: true, chosen: true, since: h.clock, retryAt: g.lead.handOver.retryAt}
 	h.stats.HandOvers++
-	g.raft.TransferLeader(heir.Member)
+	g.raft.TransferLeader(heir)
 	g.drain()
 }

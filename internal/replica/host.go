@@ -96,7 +96,7 @@ func (h *Host) Kept() []byte { return h.kept }
 // repeated, and takes effect in the next Advance.
 func (h *Host) Place(group uint32, placement Placement) {
 	old, known := h.placements[group]
-	if known && old.Existing == placement.Existing &&
+	if known && old.Existing == placement.Existing && old.Generation == placement.Generation &&
 		slices.Equal(old.Voters, placement.Voters) && slices.Equal(old.Learners, placement.Learners) {
 		return
 	}
@@ -153,6 +153,9 @@ func (h *Host) catchUp() {
 			if g := h.touched[i]; !g.closed {
 				g.touched = false
 				g.drain()
+				if g.claims {
+					g.sendClaim()
+				}
 			}
 		}
 		h.touched = h.touched[:0]

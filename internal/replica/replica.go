@@ -18,7 +18,7 @@ import (
 // NodeID names a node: from 1, never reused for another.
 type NodeID uint32
 
-// Machine is the state that a group replicates. Its methods may call Host.Propose and Host.HandOver, and neither
+// Machine is the state that a group replicates. Its methods may call Host.Propose and Host.Claim, and neither
 // of those calls a Machine.
 type Machine interface {
 	// Apply takes a committed entry, whose data it may keep but not change.
@@ -76,6 +76,8 @@ type Placement struct {
 	// Existing forbids founding the group, which otherwise happens when every voter says that it has nothing.
 	// Set it once the voters have changed, and on a node that joins a running cluster.
 	Existing bool
+	// Generation is the one in which the group is founded: above all that an earlier cluster may have used.
+	Generation uint32
 }
 
 // Status describes one replica.

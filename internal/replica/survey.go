@@ -18,21 +18,21 @@ const (
 // standing is what a replica says of itself, outside Raft. Founding, rejoining, membership, hand-over and recovery
 // all rest on it.
 type standing struct {
-	Member     uint64   `cbor:"1,keyasint"`
-	Asks       bool     `cbor:"2,keyasint,omitempty"` // for the receiver's standing
-	Term       uint64   `cbor:"3,keyasint,omitempty"`
-	Last       position `cbor:"4,keyasint"`
-	Applied    uint64   `cbor:"5,keyasint,omitempty"`
-	Voters     []uint64 `cbor:"6,keyasint,omitempty"` // as of Applied
-	Witnessed  position `cbor:"7,keyasint"`
-	Leads      bool     `cbor:"8,keyasint,omitempty"`
-	Serves     bool     `cbor:"9,keyasint,omitempty"`  // it leads and can commit
-	WantsYou   bool     `cbor:"10,keyasint,omitempty"` // it leads, and the receiver's node belongs in the group
-	Doubts     bool     `cbor:"11,keyasint,omitempty"`
-	Fitness    fitness  `cbor:"12,keyasint,omitempty"`
-	ShunMillis int64    `cbor:"13,keyasint,omitempty"` // how much longer it shuns the lead
-	Founder    NodeID   `cbor:"14,keyasint,omitempty"` // who may found the group, as it sees it
-	Recovery   uint32   `cbor:"15,keyasint,omitempty"` // the least generation of a recovery that it takes part in
+	Member    uint64   `cbor:"1,keyasint"`
+	Asks      bool     `cbor:"2,keyasint,omitempty"` // for the receiver's standing
+	Term      uint64   `cbor:"3,keyasint,omitempty"`
+	Last      position `cbor:"4,keyasint"`
+	Applied   uint64   `cbor:"5,keyasint,omitempty"`
+	Voters    []uint64 `cbor:"6,keyasint,omitempty"` // as of Applied
+	Witnessed position `cbor:"7,keyasint"`
+	Leads     bool     `cbor:"8,keyasint,omitempty"`
+	Serves    bool     `cbor:"9,keyasint,omitempty"`  // it leads and can commit
+	WantsYou  bool     `cbor:"10,keyasint,omitempty"` // it leads, and the receiver's node belongs in the group
+	Doubts    bool     `cbor:"11,keyasint,omitempty"`
+	Fitness   fitness  `cbor:"12,keyasint,omitempty"`
+	Claims    bool     `cbor:"13,keyasint,omitempty"` // it wants the receiver's lead
+	Founder   NodeID   `cbor:"14,keyasint,omitempty"` // who may found the group, as it sees it
+	Recovery  uint32   `cbor:"15,keyasint,omitempty"` // the least generation of a recovery that it takes part in
 
 	heardAt time.Duration
 }
@@ -58,8 +58,7 @@ func (g *group) standing() *standing {
 	s := &standing{
 		Member: g.member, Term: g.log.term, Last: g.log.last(), Applied: g.log.applied, Voters: g.voters(),
 		Witnessed: positionOf(g.machine.Witnessed()), Leads: g.state == raft.StateLeader, Serves: g.serves(),
-		Doubts: g.doubt != nil, Fitness: g.fitness(), ShunMillis: max(0, g.shun.until-g.host.clock).Milliseconds(),
-		heardAt: g.host.clock,
+		Doubts: g.doubt != nil, Fitness: g.fitness(), Claims: g.claims, heardAt: g.host.clock,
 	}
 	if !g.placement.Existing {
 		s.Founder = g.placement.preferred()
@@ -116,6 +115,9 @@ func (g *group) hear(s *standing) {
 	}
 	g.followRecovery(s)
 	if g.state == raft.StateLeader {
+		if s.Claims {
+			g.yieldTo(s)
+		}
 		g.chooseHeir(false)
 		if news {
 			g.lead.choresAt = 0

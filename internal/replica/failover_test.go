@@ -1,0 +1,202 @@
+package replica
+
+import (
+	"bytes"
+	"testing"
+	"time"
+)
+
+// failoverGap is the longest pause between a group's entries that a failover may cause: an epoch, the silence and
+// an election.
+const failoverGap = 300 * time.Millisecond
+
+func (c *cluster) requireGapUnder(limit time.Duration) {
+	c.t.Helper()
+	if gap := c.longestGap(); gap > limit {
+		c.t.Fatalf("a group went %v without an entry, want at most %v", gap, limit)
+	}
+}
+
+func (c *cluster) requireLeads(want ...int) {
+	c.t.Helper()
+	for i, count := range want {
+		if got := c.nodes[i].leads(); got != count {
+			c.t.Fatalf("at %v, node %d leads %d groups, want %d", c.now, i+1, got, count)
+		}
+	}
+}
+
+func (c *cluster) requireElections(want uint64) {
+	c.t.Helper()
+	if got := c.elections(); got != want {
+		c.t.Fatalf("%d elections, want %d", got, want)
+	}
+}
+
+func TestNewGroupsStartAtOnceOnThePreferredNode(t *testing.T) {
+	for _, size := range []int{1, 3, 5} {
+		c := newCluster(t, 1, size, 4)
+		c.run(30 * time.Millisecond)
+		c.requireServed()
+		c.requireLeads(4)
+	}
+}
+
+func TestOneSeedGivesOneRun(t *testing.T) {
+	traffic := func() []byte {
+		c := newCluster(t, 7, 5, 3)
+		c.torment(10 * time.Second)
+		return c.traffic.Sum(nil)
+	}
+	if first := traffic(); !bytes.Equal(first, traffic()) {
+		t.Fatal("two runs sent different frames")
+	}
+}
+
+func TestHealthyClusterHoldsNoElection(t *testing.T) {
+	for _, syncDelay := range []time.Duration{0, 20 * time.Millisecond, 400 * time.Millisecond} {
+		c := running(t, 3, 4)
+		for _, n := range c.nodes {
+			n.syncDelay = syncDelay
+		}
+		c.run(20 * time.Second)
+		c.idle = true
+		c.run(20 * time.Second)
+		c.requireElections(0)
+		c.requireLeads(4)
+	}
+}
+
+func TestStallsOfAWholeMachineCauseNoElection(t *testing.T) {
+	c := running(t, 3, 4)
+	for range 10 {
+		for _, n := range c.nodes {
+			n.paused = true
+		}
+		c.run(700 * time.Millisecond)
+		for _, id := range []NodeID{3, 2, 1} {
+			c.node(id).resume()
+			c.run(30 * time.Millisecond)
+		}
+	}
+	c.requireElections(0)
+}
+
+func TestLostLeaderIsReplacedQuicklyAndEvenly(t *testing.T) {
+	faults := map[string]func(*cluster){
+		"killed":  func(c *cluster) { c.node(1).kill() },
+		"paused":  func(c *cluster) { c.node(1).paused = true },
+		"cut off": func(c *cluster) { c.isolate(1, true, true) },
+		"unheard": func(c *cluster) { c.isolate(1, true, false) },
+		"deaf":    func(c *cluster) { c.isolate(1, false, true) },
+	}
+	for name, fault := range faults {
+		t.Run(name, func(t *testing.T) {
+			c := running(t, 3, 46)
+			c.run(95 * time.Millisecond)
+			fault(c)
+			c.run(time.Second)
+			c.requireGapUnder(failoverGap)
+			if two, three := c.node(2).leads(), c.node(3).leads(); two != 23 || three != 23 {
+				t.Fatalf("the survivors lead %d and %d groups", two, three)
+			}
+		})
+	}
+}
+
+func TestClosedStreamStartsTheElectionAtOnce(t *testing.T) {
+	c := running(t, 3, 2)
+	c.node(1).kill()
+	for _, n := range c.nodes[1:] {
+		n.after(wireDelay, func() { n.host.Disconnected(c.now, 1) })
+	}
+	c.run(30 * time.Millisecond)
+	c.requireLeads(0, 1, 1)
+}
+
+func TestTroubledFollowerDisturbsNobody(t *testing.T) {
+	c := running(t, 3, 4)
+	follower := c.node(3)
+	for _, cut := range [][2]bool{{true, true}, {true, false}, {false, true}} {
+		c.isolate(3, cut[0], cut[1])
+		c.run(6 * time.Second)
+		c.isolate(3, false, false)
+		c.run(time.Second)
+	}
+	c.cuts[[2]NodeID{1, 3}] = true
+	c.run(3 * time.Second)
+	clear(c.cuts)
+	follower.paused = true
+	c.run(3 * time.Second)
+	follower.resume()
+	follower.restartWith(follower.disk)
+	c.run(time.Second)
+	c.requireElections(0)
+	c.requireGapUnder(testEpoch + tick)
+	if !c.node(1).status(1).Placed {
+		t.Fatal("the follower has not caught up")
+	}
+}
+
+// The case of etcd issue 15247.
+func TestLeaderWhoseDiskStallsChangesNothingWhenItWakes(t *testing.T) {
+	c := running(t, 3, 4)
+	c.node(1).syncDelay, c.node(1).cold = 5*time.Second, true
+	c.run(2 * time.Second)
+	c.requireLeads(0, 2, 2)
+	c.node(1).syncDelay = 0
+	c.run(10 * time.Second)
+	c.requireLeads(0, 2, 2)
+	c.requireElections(4)
+	c.requireGapUnder(testEpoch + tick)
+}
+
+func TestFollowerNeverProposes(t *testing.T) {
+	c := running(t, 3, 1)
+	if c.node(2).host.Propose(1, make([]byte, 8)) {
+		t.Fatal("a follower took a proposal")
+	}
+}
+
+func TestClaimMovesTheLeadAndKeepsItAway(t *testing.T) {
+	c := running(t, 3, 1)
+	claimant := c.node(3)
+	claimant.after(0, func() { claimant.host.Claim(1) })
+	c.run(10 * time.Millisecond)
+	c.requireLeads(0, 0, 1)
+	c.run(minShun - time.Second)
+	c.requireLeads(0, 0, 1)
+	c.run(3 * time.Second)
+	c.requireLeads(1, 0, 0)
+	c.requireGapUnder(testEpoch + tick)
+}
+
+func TestReturningNodeLeadsAgainOnceItIsWarm(t *testing.T) {
+	c := running(t, 3, 6)
+	first := c.node(1)
+	first.cold = true
+	first.restartWith(first.disk)
+	c.run(10 * time.Second)
+	c.requireLeads(0, 3, 3)
+	c.longestGap()
+	first.cold = false
+	c.run(2 * time.Second)
+	c.requireLeads(6, 0, 0)
+	c.requireGapUnder(testEpoch + tick)
+}
+
+func TestRollingRestartMissesNoEpoch(t *testing.T) {
+	c := running(t, 3, 6)
+	for _, n := range c.nodes {
+		n.after(0, n.host.Retire)
+		c.run(50 * time.Millisecond)
+		if !n.host.Retired() {
+			t.Fatalf("node %d has not retired", n.id)
+		}
+		n.kill()
+		c.run(time.Second)
+		n.start()
+		c.run(200 * time.Millisecond)
+	}
+	c.requireGapUnder(testEpoch + tick)
+}
