@@ -67,7 +67,9 @@ func (e *Estimator) Meter(now time.Duration, body []byte) {
 		return
 	}
 	e.report, e.heard, e.metered = report, now, true
-	e.usage.observe(now, float64(report.Sent), min(float64(e.load.Allowed), e.allowance(report.Want)), e.load)
+	if !e.pausing {
+		e.usage.observe(now, float64(report.Sent), min(float64(e.load.Allowed), e.allowance(report.Want)), e.load)
+	}
 	e.fallback.metered(now, e.allowance(report.Capacity), report.Queue)
 
 	short := e.allowance(report.Capacity) < float64(e.load.Floors)
@@ -109,9 +111,9 @@ func (e *Estimator) Advise(now time.Duration) Advice {
 		advice.Queue, advice.Delivered, advice.Pause = e.report.Queue, e.report.Delivered, e.pausing
 	}
 	// Draining is left to the brake, which is free to release. A lowered grant would have to be raised again.
-	fill := max(capacity, want)
+	fill := max(capacity, min(want, float64(e.load.Wanted)))
 	advice.Fill = max(min(toRate(fill), e.load.Max), e.load.Floors)
-	advice.Estimate = max(min(toRate(fill*(1+slack)), e.load.Max), e.load.Floors)
+	advice.Estimate = max(min(toRate(max(capacity*(1+slack), fill*(1+slack/2))), e.load.Max), e.load.Floors)
 
 	limit := max(toRate(want), e.load.Floors)
 	if advice.Pause {

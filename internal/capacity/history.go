@@ -20,6 +20,8 @@ const (
 	historyLength = 256 // readings
 	// jitterSpan is about the least time in which a path's delay swings through its whole range.
 	jitterSpan = 0.020
+	// shortestWindow keeps a chance burst from passing for a rate.
+	shortestWindow = 0.003
 	// leastError is the share by which any measured rate may be off.
 	leastError = 0.002
 )
@@ -116,7 +118,7 @@ func (h *history) last(n int) window {
 		span: span, arrived: (to.kbit - from.kbit) / span, lost: (to.lostKbit - from.lostKbit) / span,
 		delay: (to.delaySum - from.delaySum) / float64(n), rise: to.delay - from.delay,
 	}
-	if count := to.speedCount - from.speedCount; 2*count >= float64(n) {
+	if count := to.speedCount - from.speedCount; 3*count >= float64(n) {
 		w.speed = (to.speedSum - from.speedSum) / count
 	}
 	return w
@@ -133,11 +135,11 @@ func (h *history) steadiest(limit int, rateOf func(window) float64) measure {
 	for n := 1; n <= limit; n = max(n+1, n*3/2) {
 		w := h.last(n)
 		rate := rateOf(w)
-		if rate == 0 {
+		if rate == 0 || w.span < shortestWindow && n < limit {
 			continue
 		}
-		doubt := min(h.noise/max(w.span, jitterSpan)+leastError, 0.9)
-		low, high := max(m.low, rate/(1+doubt)), min(m.high, rate/(1-doubt))
+		doubt := 1.3*h.noise/max(w.span, jitterSpan) + leastError
+		low, high := max(m.low, rate*(1-doubt)), min(m.high, rate*(1+doubt))
 		if low > high {
 			break
 		}

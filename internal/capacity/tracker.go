@@ -15,6 +15,8 @@ const (
 	deepestDrain = 0.25
 	// leastTarget is the queue that keeps a quiet link busy.
 	leastTarget = 0.003
+	// leastReadings is how many it takes to say anything.
+	leastReadings = 8
 	// longestWindow is the most readings over which a rate is averaged.
 	longestWindow = 63
 	// boldestStep bounds what is asked for, as a multiple of the most that was seen to arrive.
@@ -35,18 +37,35 @@ type Tracker struct {
 	queue  float64
 	queued int // readings in a row with a queue
 
-	capacity   float64
+	belief
 	speed      measure // of the wire, from the packets' spacing; its rate is 0 if unknown
-	hidden     float64 // speed less capacity: others' traffic, and headers
+	arriving   float64
 	proven     float64 // the most that has arrived, fading
-	emptySince float64 // when cameras began to use all that they were offered, and no queue formed
+	emptySince float64 // when a queue last stood
+	randomLoss float64 // the share of packets lost with no queue
 
+	scare   scare
 	sounder sounder
 	told    Report
 }
 
+// belief is what the link is taken to carry.
+type belief struct {
+	capacity float64
+	hidden   float64 // the wire's speed less the capacity: others' traffic, and headers
+}
+
+// scare remembers the belief from before a queue appeared on a link that was not full.
+type scare struct {
+	before     belief
+	lastQueued float64
+	lastCalm   float64
+}
+
 // NewTracker returns a tracker for one run of a meter.
-func NewTracker(run uint64) *Tracker { return &Tracker{told: Report{Run: run}, base: math.Inf(1)} }
+func NewTracker(run uint64) *Tracker {
+	return &Tracker{told: Report{Run: run}, base: math.Inf(1), sounder: sounder{provenBase: math.Inf(1)}}
+}
 
 // Interrupt notes that the link was not watched for a while.
 func (t *Tracker) Interrupt() {
@@ -61,7 +80,7 @@ func (t *Tracker) Read(now time.Duration, r Reading) (Report, bool) {
 		t.history.add(r)
 	}
 	report := Report{Run: t.told.Run, At: now, Capacity: toRate(t.capacity)}
-	if t.history.depth() > 0 {
+	if t.history.depth() >= leastReadings {
 		if r.Packets > 0 {
 			t.update()
 		}
@@ -79,39 +98,66 @@ func (t *Tracker) Read(now time.Duration, r Reading) (Report, bool) {
 
 func (t *Tracker) update() {
 	h := &t.history
-	t.measureQueue()
-	t.speed = h.steadiest(longestWindow, linkSpeed)
-	recent := h.steadiest(longestWindow, arrivalRate)
-	t.proven = max(t.proven*0.9998, recent.low)
-	switch {
-	case t.sounder.active:
-		t.followSpeed()
-		t.raiseTo(recent.low)
-	case t.queued > 0:
-		t.followArrivals()
-	default:
-		t.followSpeed()
-		t.raiseTo(recent.rate)
+	lately := h.over(0.080 + 10*h.noise)
+	t.arriving = lately.arrived
+	t.measureQueue(lately)
+	t.speed = measure{}
+	if long := h.last(min(h.depth(), longestWindow)); long.speed > 0.95*long.arrived {
+		t.speed = h.steadiest(longestWindow, linkSpeed)
 	}
-	if t.queued > 0 || t.sounder.active || recent.rate < 0.9*t.capacity {
+	surely := lately.arrived * (1 - 0.3*h.noise/lately.span)
+	t.proven = max(t.proven*0.99995, surely)
+	if t.queued > 0 && !t.sounder.active {
+		t.followArrivals()
+	} else {
+		t.followSpeed()
+		t.raiseTo(surely)
+	}
+	if t.queued == 0 {
+		t.randomLoss += (lately.lost/lately.arrived - t.randomLoss) / 200
+	}
+	if t.queued > 0 || t.sounder.active {
 		t.emptySince = t.now
 	}
+	t.forgetScare(lately)
 	t.sound()
 }
 
 // measureQueue smooths the delay as much as jitter requires, but never to further than jitter from the latest.
-func (t *Tracker) measureQueue() {
+func (t *Tracker) measureQueue(lately window) {
 	h := &t.history
 	latest, reach := h.back(0).delay, 0.7*h.noise
 	delay := min(max(h.over(min(12*h.noise, 0.150)).delay, latest-reach), latest+reach)
 	t.base = min(t.base, delay+0.25*h.noise)
 	t.queue = max(delay-t.base, 0)
-	if t.queue > t.target()/3 {
+	threshold := t.target() / 3
+	if t.queued == 0 && lately.sent() < 0.9*t.capacity {
+		threshold = 1.5 * t.target() // a queue is unlikely, and taking one for real would cost much
+	}
+	if t.queue > threshold {
 		t.queued++
 	} else {
 		t.queued = 0
 	}
 }
+
+// forgetScare undoes a brief fall of the capacity that cameras do not want enough of the link to disprove.
+func (t *Tracker) forgetScare(lately window) {
+	const brief, calm = 2.0, 1.0
+	s := &t.scare
+	switch {
+	case t.queued > 0 || lately.arrived > 0.95*t.want():
+		s.lastQueued = t.now
+	case t.now > s.lastQueued+calm:
+		if s.lastQueued < s.lastCalm+brief && s.lastQueued > s.lastCalm && s.before.capacity > t.capacity {
+			t.belief = s.before
+		}
+		s.before, s.lastCalm = t.belief, t.now
+	}
+}
+
+// overflowing reports whether more is lost than chance explains.
+func (t *Tracker) overflowing(w window) bool { return w.lost > (0.01+2.5*t.randomLoss)*w.arrived }
 
 // target is the queue to keep standing: enough to be told from jitter.
 func (t *Tracker) target() float64 { return leastTarget + 0.8*t.history.noise }
@@ -153,9 +199,12 @@ func (t *Tracker) want() float64 {
 		return t.capacity * (1 + min(steer, -t.sounder.cut))
 	}
 	want := t.capacity * (1 + steer)
+	if t.queued > 0 {
+		return want
+	}
 	// Probe faster the longer it goes well, but not beyond the wire's speed.
 	empty := t.now - t.emptySince
-	probe := t.capacity * (1 + min(empty*empty, 0.25))
+	probe := t.arriving * (1 + min(empty*empty, 0.25))
 	if t.speed.rate > 0 {
 		probe = min(probe, t.speed.rate)
 	}
@@ -180,7 +229,7 @@ func (t *Tracker) describe(report *Report) {
 
 // outpaced reports whether more was sent than arrived, beyond what jitter explains.
 func (t *Tracker) outpaced(w window) bool {
-	return w.rise > 0.005*w.span+t.history.noise*w.span/0.200 || w.lost > 0.005*w.arrived
+	return w.rise > 0.005*w.span+t.history.noise*w.span/0.200 || t.overflowing(w)
 }
 
 func toRate(kbps float64) lease.Rate { return lease.Rate(min(max(kbps, 0), math.MaxInt32/2)) }

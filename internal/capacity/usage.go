@@ -24,9 +24,9 @@ type usage struct {
 func (u *usage) observe(now time.Duration, sent, allowed float64, load Load) {
 	elapsed := min((now - u.at).Seconds(), usageMemory)
 	u.at = now
-	allowed = min(allowed, float64(load.Wanted))
+	allowed = min(max(allowed, float64(load.Floors)), float64(load.Wanted))
 	u.allowed += (allowed - u.allowed) * min(elapsed/usageLag, 1)
-	if sent == 0 || allowed <= float64(load.Floors) {
+	if sent == 0 || allowed == 0 {
 		return
 	}
 	// While the allowance moves, the comparison depends on the exact lag.

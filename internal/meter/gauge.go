@@ -20,6 +20,8 @@ const (
 	longestLoss = 1000
 	// smallestTimed is the size of the smallest packet whose spacing is worth timing.
 	smallestTimed = 400
+	// chanceMatch is fewer packets than it takes for two spacings to match by chance.
+	chanceMatch = 40
 )
 
 // sender is what the gauge remembers of one camera.
@@ -45,7 +47,8 @@ type gauge struct {
 
 	reading  capacity.Reading
 	delaySum time.Duration
-	quickest float64 // the least confirmed pace in this reading
+	matches  int     // of one spacing with the one before
+	quickest float64 // the least pace that matched
 }
 
 func newGauge() gauge { return gauge{senders: map[uint32]*sender{}} }
@@ -101,8 +104,10 @@ func (g *gauge) timeSpacing(a Arrival) {
 		return
 	}
 	pace := float64(a.At-g.last.At) / float64(a.Size)
-	if pace < 1.002*g.lastPace && pace > 0.998*g.lastPace && (g.quickest == 0 || pace < g.quickest) {
-		g.quickest = pace
+	if pace < 1.002*g.lastPace && pace > 0.998*g.lastPace {
+		if g.matches++; g.matches == 1 || pace < g.quickest {
+			g.quickest = pace
+		}
 	}
 	g.lastPace = pace
 }
@@ -113,10 +118,10 @@ func (g *gauge) take(now time.Duration) capacity.Reading {
 	if reading.Packets > 0 {
 		reading.Last, reading.Delay = g.last.At, g.delaySum/time.Duration(reading.Packets)
 	}
-	if g.quickest > 0 {
+	if g.matches > reading.Packets/chanceMatch {
 		reading.Speed = 8e6 / g.quickest
 	}
-	g.reading, g.delaySum, g.quickest = capacity.Reading{}, 0, 0
+	g.reading, g.delaySum, g.matches = capacity.Reading{}, 0, 0
 	if now >= g.sweepAt {
 		g.sweepAt = now + forgetAfter
 		maps.DeleteFunc(g.senders, func(_ uint32, s *sender) bool { return s.heard < now-forgetAfter })
