@@ -27,10 +27,14 @@ type Table struct {
 
 type camera struct {
 	ladder   lease.Ladder // from the last fill
+	steady   [lease.Rungs]window
 	min, max lease.Rate
 	count    uint8
 	steps    [maxSteps]step // ranks never rise along steps[:count]
 }
+
+// window is the range of cuts, exclusive at both ends, that leave one rung of a camera as it is. The zero window is empty.
+type window struct{ above, below rank }
 
 // Resize sets the number of slots. Slots that remain keep their bids, and new ones have the zero Bid.
 func (t *Table) Resize(slots int) {
@@ -73,6 +77,7 @@ func (t *Table) tally(c *camera, sign lease.Rate) {
 
 // stick ranks each step higher for every rung that holds all of it, so that bits move only for a real gain.
 func (c *camera) stick() {
+	c.steady = [lease.Rungs]window{}
 	holding := lease.Rungs
 	for i := range c.steps[:c.count] {
 		s := &c.steps[i]
@@ -96,15 +101,31 @@ func (t *Table) Fill(levels lease.Ladder, out []lease.Ladder) (price float64) {
 	cuts := t.cuts(levels)
 	for slot := range t.cameras {
 		c := &t.cameras[slot]
-		if ladder := c.buy(&cuts); ladder != c.ladder {
-			t.tally(c, -1)
-			c.ladder = ladder
-			c.stick()
-			t.tally(c, +1)
+		if !c.unmoved(&cuts) {
+			t.move(c, c.buy(&cuts))
 		}
 		out[slot] = c.ladder
 	}
 	return cuts[0].rank.gain()
+}
+
+func (c *camera) unmoved(cuts *[lease.Rungs]cut) bool {
+	for rung, w := range c.steady {
+		if at := cuts[rung].rank; at <= w.above || at >= w.below {
+			return false
+		}
+	}
+	return true
+}
+
+func (t *Table) move(c *camera, ladder lease.Ladder) {
+	if ladder == c.ladder {
+		return
+	}
+	t.tally(c, -1)
+	c.ladder = ladder
+	c.stick()
+	t.tally(c, +1)
 }
 
 func (t *Table) cuts(levels lease.Ladder) (cuts [lease.Rungs]cut) {
@@ -122,11 +143,11 @@ func (t *Table) cuts(levels lease.Ladder) (cuts [lease.Rungs]cut) {
 // buy takes the camera's share of each cut. Steps that tie at a cut go whole to the first cameras, not a little to
 // each, because the start of a long step may be the foot of a cliff, where bits buy nothing.
 func (c *camera) buy(cuts *[lease.Rungs]cut) (ladder lease.Ladder) {
-	steps, rate := c.steps[:c.count], lease.Floor
+	steps, rate, bought := c.steps[:c.count], lease.Floor, rank(ranks)
 	for rung := lease.Rungs - 1; rung >= 0; rung-- {
 		cut := &cuts[rung]
 		for len(steps) > 0 && steps[0].rank > cut.rank {
-			rate, steps = lease.Rate(steps[0].end), steps[1:]
+			rate, bought, steps = lease.Rate(steps[0].end), steps[0].rank, steps[1:]
 		}
 		tied := rate
 		for i := 0; i < len(steps) && steps[i].rank == cut.rank; i++ {
@@ -134,6 +155,14 @@ func (c *camera) buy(cuts *[lease.Rungs]cut) (ladder lease.Ladder) {
 		}
 		ladder[rung] = min(tied, rate+cut.spare)
 		cut.spare -= ladder[rung] - rate
+
+		c.steady[rung] = window{}
+		if tied == rate {
+			c.steady[rung].below = bought
+			if len(steps) > 0 {
+				c.steady[rung].above = steps[0].rank
+			}
+		}
 	}
 	return ladder
 }

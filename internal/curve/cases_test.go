@@ -58,13 +58,19 @@ var cases = []struct {
 	{"small", 1, func(int, *group) {}},
 	{"still", 15, func(_ int, g *group) { g.sceneEvery = 0 }},
 	{"restless", 15, func(_ int, g *group) { g.sceneEvery = 10 * time.Second }},
+	{"shift", 15, func(i int, g *group) {
+		if i == 0 {
+			g.surge = hills(1.2, 3, 1, 2)
+		}
+	}},
 	{"surge", 15, func(i int, g *group) {
 		if i == 0 {
-			g.surge = hills(1.5, 4, 2, 4)
+			g.surge = hills(0.3, 2.5, 4, 6)
 		}
 	}},
 	{"exact", 15, func(_ int, g *group) { g.noise = 0 }},
 	{"noisy", 15, func(_ int, g *group) { g.noise = 0.1 }},
+	{"uneven", 15, func(_ int, g *group) { g.noise, g.noiseSpread = 0.02, 5 }},
 	{"biased", 15, func(_ int, g *group) { g.bias = 0.05 }},
 	{"wild", 15, func(_ int, g *group) { g.wild = 0.05 }},
 	{"cliffs", 15, steepen(4, 6)},

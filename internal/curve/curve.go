@@ -11,7 +11,7 @@ import (
 )
 
 // Points is the size of the rate grid.
-const Points = 32
+const Points = 64
 
 // Curve is the accuracy at each of [Rates], with straight lines between them.
 type Curve [Points]float32
@@ -24,7 +24,10 @@ var Rates = func() (rates [Points]lease.Rate) {
 	return rates
 }()
 
-var gridStep = math.Log(float64(lease.Ceiling)/float64(lease.Floor)) / (Points - 1)
+var (
+	logFloor = log(float32(lease.Floor.Mbps()))
+	gridStep = math.Log(float64(lease.Ceiling)/float64(lease.Floor)) / (Points - 1)
+)
 
 // Of puts a function of the rate in Mbit/s on the grid.
 func Of(accuracy func(mbps float64) float64) (c Curve) {

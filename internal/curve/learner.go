@@ -1,103 +1,151 @@
 package curve
 
 import (
-	"math"
 	"time"
 
 	"example.com/tidegate/internal/lease"
 )
 
-// Pool is what the cameras of one group at one station know together.
-type Pool struct {
-	typical Curve
+const (
+	// A learner takes a burst of this many samples, then one in each sampleGap. That bounds what a flood costs in
+	// time, and its say in the pool.
+	sampleBurst = 64
+	sampleGap   = 250 * time.Millisecond
+
+	// A learner reads its first samples again after about this many, and after a half and a quarter as many, since
+	// its pool has meanwhile learnt how to read them. Learners differ, so that they do not all do it at once.
+	rereadAfter, rereadStagger = 24, 8
+
+	// demandSign is the chance that the scene has changed when the demand has, after holding for demandRest samples.
+	// A demand that never rests says nothing.
+	demandSign, demandRest = 0.8, 4
+)
+
+// Learner learns one camera's curve. It weighs hypotheses of several shapes by Bayes' rule, and at every sample allows
+// that the scene has just changed.
+type Learner struct {
+	pool        *Pool
+	samples     int
+	revision    int
+	latest      time.Duration // the time of the newest sample
+	allowed     time.Duration // when the camera will have a whole burst again
+	doubt       float32       // the chance of a new scene that no sample has shown yet
+	noise       float32       // the camera's noise variance, as a multiple of the pool's
+	first       []reading     // kept until they have been read for the last time
+	reread      int
+	demandSince int // the count of samples when the demand last changed
+	belief      belief
 }
 
-// NewPool returns a pool that has seen no samples.
-func NewPool() *Pool {
-	return &Pool{typical: Of(func(mbps float64) float64 { return 0.9 * mbps / (mbps + 0.7) })}
+// reading is a sample as it came.
+type reading struct {
+	rate     lease.Rate
+	accuracy float32
+	seconds  float32 // since the one before
 }
 
 // NewLearner adds a camera to the pool. A learner that is no longer wanted needs no closing.
 func (p *Pool) NewLearner() *Learner {
-	l := &Learner{mean: p.typical}
-	for i := range knots {
-		for j := range knots {
-			gap := float64(i-j) * knotStep
-			l.covariance[i][j] = float32(0.2 * 0.2 * math.Exp(-gap*gap/(2*1.2*1.2)))
-		}
-		l.covariance[i][i] += 0.01 * 0.01
-	}
-	l.pool, l.prior = p, l.covariance
-	return l
+	p.learners++
+	return &Learner{pool: p, doubt: 1, noise: 1, reread: rereadAfter + p.learners%rereadStagger}
 }
 
-const knots = 9
-
-var knotStep = gridStep * (Points - 1) / (knots - 1)
-
-// Learner is a Kalman filter over one camera's departure from the typical curve, at knots evenly spaced in log rate.
-type Learner struct {
-	pool              *Pool
-	offset            [knots]float32
-	covariance, prior [knots][knots]float32
-	surprise          float32
-	samples           int
-	stale             bool
-	mean              Curve
-}
-
-func betweenKnots(p place) (int, float32) {
-	x := (float32(p.cell) + p.part) * (knots - 1) / (Points - 1)
-	k := min(int(x), knots-2)
-	return k, x - float32(k)
-}
-
-// Observe takes a sample that was measured at the given time. Nonsense is ignored.
-func (l *Learner) Observe(_ time.Duration, rate lease.Rate, accuracy float64) {
-	if !(accuracy > -1 && accuracy < 2) || rate <= 0 {
+// Observe takes a sample that was measured at the given time. It ignores nonsense, and samples beyond four a second.
+func (l *Learner) Observe(at time.Duration, rate lease.Rate, accuracy float64) {
+	// Noise may carry an honest sample beyond 0 or 1.
+	if !(accuracy > -0.5 && accuracy < 1.5) || rate <= 0 || !l.admit(at) {
 		return
 	}
-	const noise, sceneChange = 0.02 * 0.02, 12
-	p := locate(rate)
-	k, part := betweenKnots(p)
-	for {
-		var gain [knots]float32
-		for i := range gain {
-			gain[i] = (1-part)*l.covariance[k][i] + part*l.covariance[k+1][i]
-		}
-		variance := (1-part)*gain[k] + part*gain[k+1] + noise
-		miss := float32(accuracy) - l.pool.typical.at(p) - (1-part)*l.offset[k] - part*l.offset[k+1]
-		l.surprise = max(0, l.surprise+miss*miss/variance-3)
-		if l.surprise > sceneChange && l.covariance != l.prior {
-			l.offset, l.covariance, l.surprise = [knots]float32{}, l.prior, 0
-			continue
-		}
-		for i := range gain {
-			l.offset[i] += gain[i] * miss / variance
-			for j := range gain {
-				l.covariance[i][j] -= gain[i] * gain[j] / variance
+	const shortestGap, longestGap = 0.01, 60
+	r := reading{min(max(rate, lease.Floor), lease.Ceiling), float32(accuracy),
+		clamp(float32((at - l.latest).Seconds()), shortestGap, longestGap)}
+	l.latest = max(l.latest, at)
+	l.samples++
+	l.revision++
+	l.remember(r)
+
+	x, change := l.interpret(r)
+	news := l.belief.observe(&x, max(change, l.doubt), &l.pool.prior)
+	if l.doubt > 0 {
+		news.changes = 0 // the pool counts only the changes that come unannounced
+	}
+	l.doubt = 0
+	l.pool.learn(at, lesson{&x, &l.belief, news, r.seconds})
+	l.learnNoise(news, change)
+}
+
+func (l *Learner) admit(at time.Duration) bool {
+	if l.samples == 0 {
+		l.latest, l.allowed = at-time.Second/2, at
+	}
+	now := max(at, l.latest)
+	if l.allowed-now >= sampleBurst*sampleGap {
+		return false
+	}
+	l.allowed = max(l.allowed, now) + sampleGap
+	return true
+}
+
+// interpret returns a reading as a sample, and the chance that the scene changed just before it.
+func (l *Learner) interpret(r reading) (x sample, change float32) {
+	p := l.pool
+	expected := p.changes * r.seconds
+	noise := max(l.noise*p.noise, leastNoise*leastNoise)
+	return sample{locate(r.rate), log(float32(r.rate.Mbps())), r.accuracy, noise, p.wild}, expected / (1 + expected)
+}
+
+func (l *Learner) remember(r reading) {
+	if l.samples > l.reread {
+		l.first = nil
+		return
+	}
+	if l.samples == l.reread || l.samples == l.reread/2 || l.samples == l.reread/4 {
+		for i, earlier := range l.first {
+			x, change := l.interpret(earlier)
+			if i == 0 {
+				change = 1
 			}
+			l.belief.observe(&x, change, &l.pool.prior)
 		}
-		l.samples, l.stale = l.samples+1, true
-		return
 	}
+	l.first = append(l.first, r)
 }
 
-// Samples counts the samples taken. With none, the curve is a default.
+// learnNoise follows the camera's own noise, leaning towards the pool's. Noise that is underrated passes for nonsense
+// and for changes of scene, so more of those than expected count as evidence too.
+func (l *Learner) learnNoise(news history, change float32) {
+	const leastGain, oddness, lean = 0.08, 5, 0.1
+	excess := clamp(news.noise, -3, 8) + oddness*(news.wild-l.pool.wild+news.changes-change)
+	excess += lean * (1 - l.noise) / max(l.noise, 1)
+	gain := max(1/float32(l.samples+6), leastGain)
+	l.noise = clamp(l.noise*(1+gain*max(excess, -2)), 0.05, 400)
+}
+
+// DemandChanged tells the learner that the scene can now use more bits or fewer, which suggests a new scene.
+func (l *Learner) DemandChanged() {
+	if l.samples-l.demandSince >= demandRest {
+		l.doubt = max(l.doubt, demandSign)
+		l.revision++
+	}
+	l.demandSince = l.samples
+}
+
+// Samples counts the samples taken. With none, the curve is the group's typical one, or else a default.
 func (l *Learner) Samples() int { return l.samples }
 
-// Stale tells whether Curve has changed since it was last asked for.
-func (l *Learner) Stale() bool { return l.stale }
-
-// Curve is the expected accuracy at each rate, valid until the next call on l. It costs more than Observe, so a
-// replica that allocates nothing should not ask.
-func (l *Learner) Curve() *Curve {
-	if l.stale {
-		for i := range l.mean {
-			k, part := betweenKnots(place{cell: uint8(i)})
-			l.mean[i] = l.pool.typical[i] + (1-part)*l.offset[k] + part*l.offset[k+1]
-		}
-		l.stale = false
+// Revision changes whenever Curve has changed enough to be worth asking for again.
+func (l *Learner) Revision() int {
+	if l.samples == 0 {
+		return -l.pool.refits
 	}
-	return &l.mean
+	return l.revision
+}
+
+// Curve works out the expected accuracy at each rate.
+func (l *Learner) Curve() (c Curve) {
+	if l.samples == 0 {
+		return l.pool.prior.typical.curve
+	}
+	l.belief.expect(&c, l.doubt, &l.pool.prior)
+	return c
 }

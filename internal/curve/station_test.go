@@ -29,6 +29,7 @@ type group struct {
 	demand      [2]float64 // Mbit/s, drawn at each scene; zero means the ceiling
 	sceneEvery  time.Duration
 	noise, bias float64
+	noiseSpread float64                // if set, a camera's noise is up to this many times more or less
 	wild        float64                // the share of samples that are nonsense
 	surge       func(*rand.Rand) shape // if set, all cameras change to such a scene half way through
 }
@@ -40,8 +41,9 @@ type station struct {
 
 type learner interface {
 	Observe(at time.Duration, rate lease.Rate, accuracy float64)
-	Curve() *curve.Curve
-	Stale() bool
+	DemandChanged()
+	Curve() curve.Curve
+	Revision() int
 }
 
 // method makes the learners of one group.
@@ -53,7 +55,7 @@ func learnt(group) func(*camera) learner {
 }
 
 type camera struct {
-	*group
+	group
 	learner
 	random       *rand.Rand
 	truth        shape
@@ -78,8 +80,8 @@ func (c *camera) newScene(now time.Duration, draw func(*rand.Rand) shape) {
 	if c.demand[0] > 0 {
 		c.most = lease.FromMbps(logUniform(c.random, c.demand[0], c.demand[1]))
 	}
-	if l, ok := c.learner.(interface{ DemandChanged() }); ok && c.most != before {
-		l.DemandChanged()
+	if now > 0 && c.most != before {
+		c.DemandChanged()
 	}
 	const fine = 300
 	c.rates, c.worth = c.rates[:0], c.worth[:0]
@@ -152,8 +154,11 @@ func (s station) run(method method, seed uint64, length time.Duration) outcome {
 	for _, g := range s.groups {
 		newLearner := method(g)
 		for range g.count {
-			c := &camera{group: &g, random: rand.New(rand.NewPCG(seed, uint64(len(cameras)))), rate: lease.Floor}
+			c := &camera{group: g, random: rand.New(rand.NewPCG(seed, uint64(len(cameras)))), rate: lease.Floor}
 			c.phase = c.random.IntN(400)
+			if g.noiseSpread > 0 {
+				c.noise *= logUniform(c.random, 1/g.noiseSpread, g.noiseSpread)
+			}
 			c.newScene(0, g.draw)
 			c.learner = newLearner(c)
 			cameras = append(cameras, c)
@@ -169,10 +174,10 @@ func (s station) run(method method, seed uint64, length time.Duration) outcome {
 	var earned, possible, idle, changed, granted float64
 	for tick := range int(length / epoch) {
 		for slot, c := range cameras {
-			most := c.most
+			revision := c.Revision()
 			c.advance(tick, tick == int(length/epoch/2))
-			if tick == 0 || c.Stale() || c.most != most {
-				table.Set(slot, allocate.Bid{Weight: c.weight, Max: c.most, Curve: c.Curve()})
+			if tick == 0 || c.Revision() != revision {
+				table.Set(slot, allocate.Bid{Weight: c.weight, Max: c.most, Curve: new(c.Curve())})
 			}
 		}
 		ladders, before = before, ladders

@@ -11,26 +11,18 @@ import (
 
 // known is told each curve, so it loses only what the grid and the allocator lose.
 func known(group) func(*camera) learner {
-	return func(c *camera) learner { return &seer{camera: c, scene: -1} }
+	return func(c *camera) learner { return seer{c} }
 }
 
-type seer struct {
-	camera *camera
-	scene  time.Duration
-	curve  curve.Curve
-}
+type seer struct{ camera *camera }
 
-func (*seer) Observe(time.Duration, lease.Rate, float64) {}
+func (seer) Observe(time.Duration, lease.Rate, float64) {}
+func (seer) DemandChanged()                             {}
+func (s seer) Revision() int                            { return int(s.camera.sceneEnds) }
+func (s seer) Curve() curve.Curve                       { return curve.Of(s.camera.truth) }
 
-func (s *seer) Stale() bool { return s.scene != s.camera.sceneEnds }
-
-func (s *seer) Curve() *curve.Curve {
-	s.scene, s.curve = s.camera.sceneEnds, curve.Of(s.camera.truth)
-	return &s.curve
-}
-
-// ideal is Bayes' rule by brute force, told the group's distribution of scenes, its noise and how often scenes change.
-// No learner that sees only the samples does much better.
+// ideal is Bayes' rule by brute force, told the group's distribution of scenes, how often they change, and the
+// camera's noise. No learner that sees only the samples does much better.
 func ideal(g group) func(*camera) learner {
 	const count = 2000
 	random := rand.New(rand.NewPCG(0, 0))
@@ -39,19 +31,21 @@ func ideal(g group) func(*camera) learner {
 		truth, offset := g.draw(random), g.bias*random.NormFloat64()
 		scenes[i] = curve.Of(func(mbps float64) float64 { return truth(mbps) + offset })
 	}
-	return func(*camera) learner { return &bayes{group: g, scenes: scenes, odds: make([]float64, count), doubt: 1} }
+	return func(c *camera) learner {
+		return &bayes{group: c.group, scenes: scenes, odds: make([]float64, count), doubt: 1}
+	}
 }
 
 type bayes struct {
 	group
-	scenes []curve.Curve
-	odds   []float64
-	doubt  float64 // the chance of a new scene that is not yet in odds
-	last   time.Duration
-	stale  bool
+	scenes   []curve.Curve
+	odds     []float64
+	doubt    float64 // the chance of a new scene that is not yet in odds
+	last     time.Duration
+	revision int
 }
 
-func (b *bayes) DemandChanged() { b.doubt, b.stale = 1, true }
+func (b *bayes) DemandChanged() { b.doubt, b.revision = 1, b.revision+1 }
 
 func (b *bayes) chance(scene int) float64 {
 	return (1-b.doubt)*b.odds[scene] + b.doubt/float64(len(b.odds))
@@ -70,13 +64,12 @@ func (b *bayes) Observe(at time.Duration, rate lease.Rate, accuracy float64) {
 	for i := range b.odds {
 		b.odds[i] /= total
 	}
-	b.last, b.doubt, b.stale = at, 0, true
+	b.last, b.doubt, b.revision = at, 0, b.revision+1
 }
 
-func (b *bayes) Stale() bool { return b.stale }
+func (b *bayes) Revision() int { return b.revision }
 
-func (b *bayes) Curve() *curve.Curve {
-	var mean curve.Curve
+func (b *bayes) Curve() (mean curve.Curve) {
 	for i := range b.scenes {
 		if chance := float32(b.chance(i)); chance > 1e-5 {
 			for point := range mean {
@@ -84,6 +77,5 @@ func (b *bayes) Curve() *curve.Curve {
 			}
 		}
 	}
-	b.stale = false
-	return &mean
+	return mean
 }

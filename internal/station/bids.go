@@ -13,7 +13,7 @@ type bid struct {
 	learner  *curve.Learner
 	incident bool         // as of the newest draft
 	placed   allocate.Bid // what the table has, less the curve
-	outdated bool         // the table's curve is not the learner's
+	revision int          // of the table's curve
 }
 
 // weight is the camera's weight, with any incident's.
@@ -24,10 +24,13 @@ func (c *camera) weight(incident bool) float64 {
 	return c.Weight
 }
 
-// curve reads the learnt curve outside a draft, which must still notice that it has changed.
-func (c *camera) curve() *curve.Curve {
-	c.bid.outdated = c.bid.outdated || c.bid.learner.Stale()
-	return c.bid.learner.Curve()
+// takeDemand notes the demand in a report. An incident sets the demand to the ceiling, which says nothing of the scene.
+func (c *camera) takeDemand(demand lease.Rate) {
+	demand = min(max(demand, lease.Floor), lease.Ceiling)
+	if demand != c.demand && max(demand, c.demand) < lease.Ceiling {
+		c.bid.learner.DemandChanged()
+	}
+	c.demand = demand
 }
 
 // placeBids brings the table up to date with what has changed since the last draft.
@@ -37,9 +40,9 @@ func (s *Station) placeBids(now time.Duration) {
 		if !c.silent(now) {
 			want = allocate.Bid{Weight: c.weight(c.bid.incident), Min: c.Min, Max: min(c.demand, c.Max)}
 		}
-		if want != c.bid.placed || c.bid.outdated || c.bid.learner.Stale() {
-			c.bid.placed, c.bid.outdated = want, false
-			want.Curve = c.bid.learner.Curve()
+		if revision := c.bid.learner.Revision(); want != c.bid.placed || revision != c.bid.revision {
+			c.bid.placed, c.bid.revision = want, revision
+			want.Curve = new(c.bid.learner.Curve())
 			s.table.Set(slot, want)
 		}
 	}

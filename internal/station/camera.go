@@ -72,7 +72,7 @@ func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, r *w
 	s.brake.news = true
 	s.watchService(now, c, from, r.Starved, now-delay)
 	c.latest, c.route, c.heard, c.newest = r.Clock, from, now, r.Newest
-	c.demand = min(max(r.Demand, lease.Floor), lease.Ceiling)
+	c.takeDemand(r.Demand)
 	s.takeRequest(now, c, r.Incident)
 	if !s.shedding {
 		for _, sample := range r.Samples {

@@ -58,7 +58,7 @@ func (c *camera) worthAtFloor(now time.Duration) float64 {
 	if c.pause.paused && now-c.pause.since > longestPause {
 		c.pause.turnUntil = now + turn
 	}
-	switch worth := c.Weight * c.curve().At(lease.Floor); {
+	switch worth := c.Weight * new(c.bid.learner.Curve()).At(lease.Floor); {
 	case c.bid.incident:
 		return math.Inf(1)
 	case now < c.pause.turnUntil:

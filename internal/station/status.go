@@ -167,5 +167,5 @@ func (s *Station) Curve(camera uint32) (learnt curve.Curve, found bool) {
 	if c == nil {
 		return learnt, false
 	}
-	return *c.curve(), true
+	return c.bid.learner.Curve(), true
 }
