@@ -38,7 +38,7 @@ type Pacer[T any] struct {
 
 // NewPacer returns a pacer at the floor. A frame is worthless unless it reaches the far end within deadline.
 func NewPacer[T any](now, deadline time.Duration) *Pacer[T] {
-	p := &Pacer[T]{deadline: deadline, stepEnds: now}
+	p := &Pacer[T]{deadline: deadline, stepEnds: now, steering: steering{demand: Ceiling, gain: 1, planned: now}}
 	// The camera may have sent a packet just before it restarted.
 	p.clear = p.schedule.paidBy(now, MaxPacket)
 	return p
@@ -58,7 +58,6 @@ func (p *Pacer[T]) Allowed(now time.Duration) (rate Rate, until time.Duration) {
 
 // Push queues a frame, unless it could not be decoded or the camera is paused.
 func (p *Pacer[T]) Push(now time.Duration, frame Frame[T]) (queued bool) {
-	p.steering.produced(frame.Left)
 	if rate, _ := p.schedule.At(now); rate == 0 || (p.broken && !frame.Key) || len(p.frames) == maxFrames {
 		p.broken = true
 		return false

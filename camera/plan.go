@@ -40,11 +40,15 @@ func (p *Pacer[T]) Plan(now time.Duration) Plan {
 			doomed = min(doomed, i)
 		}
 	}
+	if len(p.frames) == 0 {
+		done = p.clear
+	}
+	p.steer(now, done, rate)
 	var plan Plan
 	if done+transit > now+p.deadline {
 		plan.Discarded = p.discardFrom(doomed)
 	}
-	plan.Target, plan.Key = rate, p.broken
+	plan.Target, plan.Key = p.Target(now), p.broken
 	return plan
 }
 
@@ -56,7 +60,3 @@ func (p *Pacer[T]) discardFrom(first int) (bytes int) {
 	p.frames = slices.Delete(p.frames, first, len(p.frames))
 	return bytes
 }
-
-type steering struct{}
-
-func (s *steering) produced(int) {}

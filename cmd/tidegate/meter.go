@@ -10,6 +10,7 @@ import (
 	"example.com/tidegate/internal/config"
 	"example.com/tidegate/internal/eventloop"
 	"example.com/tidegate/internal/meter"
+	"example.com/tidegate/internal/tap"
 )
 
 func init() {
@@ -17,8 +18,9 @@ func init() {
 }
 
 type meterCommand struct {
-	Config []string `required:"" type:"existingfile" sep:"none" placeholder:"FILE" help:"A station's meter settings. Repeat it for more stations."`
-	Pipe   string   `required:"" placeholder:"PREFIX" help:"Take arrivals from a link emulator, on the pipe PREFIX followed by the station's number."`
+	Config  []string `required:"" type:"existingfile" sep:"none" placeholder:"FILE" help:"A station's meter settings. Repeat it for more stations."`
+	Capture string   `required:"" xor:"source" placeholder:"INTERFACE" help:"Measure the RTP that this network interface receives. It takes CAP_NET_RAW."`
+	Pipe    string   `required:"" xor:"source" placeholder:"PREFIX" help:"Take arrivals from a link emulator, on the pipe PREFIX followed by the station's number."`
 }
 
 func (c *meterCommand) Run(ctx context.Context) error {
@@ -27,20 +29,40 @@ func (c *meterCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer loop.Close()
+	meters := map[uint32]func(meter.Feed){}
 	for _, path := range c.Config {
-		device, err := config.LoadDevice(path)
+		if err := c.addMeter(loop, path, meters); err != nil {
+			return err
+		}
+	}
+	if c.Capture != "" {
+		capture, err := tap.Open(c.Capture, meters)
 		if err != nil {
 			return err
 		}
-		err = loop.Add(func(network actor.Network) (actor.Actor, error) {
-			return meter.New(network, meter.Config{
-				Key: device.Key, Replicas: device.Controllers, Listen: netip.AddrPortFrom(netip.IPv4Unspecified(), 0),
-				Pipe: fmt.Sprint(c.Pipe, device.Key.Station), Run: uint64(time.Now().UnixNano()),
-			})
-		})
-		if err != nil {
+		defer capture.Close()
+		if err := loop.Add(func(actor.Network) (actor.Actor, error) { return capture, nil }); err != nil {
 			return err
 		}
 	}
 	return loop.Run(ctx)
+}
+
+func (c *meterCommand) addMeter(loop *eventloop.Loop, path string, meters map[uint32]func(meter.Feed)) error {
+	device, err := config.LoadDevice(path)
+	if err != nil {
+		return err
+	}
+	settings := meter.Config{
+		Key: device.Key, Replicas: device.Controllers, Listen: netip.AddrPortFrom(netip.IPv4Unspecified(), 0),
+		Run: uint64(time.Now().UnixNano()),
+	}
+	if c.Pipe != "" {
+		settings.Pipe = fmt.Sprint(c.Pipe, device.Key.Station)
+	}
+	return loop.Add(func(network actor.Network) (actor.Actor, error) {
+		m, err := meter.New(network, settings)
+		meters[device.Key.Station] = m.Take
+		return m, err
+	})
 }

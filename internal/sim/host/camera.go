@@ -6,7 +6,6 @@ import (
 
 	"example.com/tidegate/camera"
 	"example.com/tidegate/internal/actor"
-	"example.com/tidegate/internal/lease"
 	"example.com/tidegate/internal/sim/video"
 	"example.com/tidegate/internal/sim/world"
 )
@@ -26,7 +25,6 @@ type hosted struct {
 	encoder     *world.Encoder
 	sampler     *world.Sampler
 	socket      actor.Socket
-	demand      lease.Rate
 	muted       bool
 	frozen      bool
 	allowanceAt time.Duration // when the allowance next changes by itself

@@ -73,7 +73,9 @@ func (c *hosted) enter(phase *world.Phase) {
 			c.boot(phase)
 		}
 	}
-	c.demand = phase.Demand
+	if c.pacer != nil {
+		c.pacer.SetDemand(phase.Demand)
+	}
 	if c.agent != nil {
 		c.agent.SetDemand(c.clock(h.now), phase.Demand)
 	}
