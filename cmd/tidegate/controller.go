@@ -3,10 +3,11 @@ package main
 import (
 	"context"
 	"log/slog"
-	"net/http"
 	"os"
 
+	"example.com/tidegate/internal/api"
 	"example.com/tidegate/internal/config"
+	"example.com/tidegate/internal/controller"
 	"example.com/tidegate/internal/node"
 	"example.com/tidegate/internal/record"
 )
@@ -42,6 +43,7 @@ func (c *controllerCommand) Run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	if c.Supervised {
+		options.OnLeadership(controller.Leadership{}) // says that the node is up
 		go func() {
 			defer stop()
 			if err := n.Obey(os.Stdin); err != nil {
@@ -49,5 +51,5 @@ func (c *controllerCommand) Run(ctx context.Context) error {
 			}
 		}()
 	}
-	return n.Run(ctx, http.NotFoundHandler())
+	return api.New(n).Run(ctx)
 }

@@ -2,10 +2,10 @@ package config
 
 import (
 	"crypto/rand"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"slices"
@@ -39,6 +39,9 @@ func LoadSecrets(dir string) (Secrets, error) {
 	key, keyErr := os.ReadFile(filepath.Join(dir, AuthorityKeyFile))
 	return Secrets{secret, Authority{string(certificate), string(key)}}, errors.Join(certificateErr, keyErr)
 }
+
+// Fingerprint tells secrets apart without giving them away.
+func Fingerprint(secret wire.Secret) string { return fmt.Sprintf("%.8x", sha256.Sum256(secret[:])) }
 
 // NewTokenSecret makes the secret of an API token.
 func NewTokenSecret() string { return "tg_" + rand.Text() }
@@ -134,9 +137,4 @@ func WriteCertificate(dir string, authority Authority, node directory.Node) erro
 		return fmt.Errorf("node %s: %w", node.Name, err)
 	}
 	return WriteFile(filepath.Join(dir, CertificateFile), certificate)
-}
-
-// NewDevice makes the settings of a camera, or of a meter if camera is empty.
-func NewDevice(station, camera string, key wire.Key, controllers []netip.AddrPort) Device {
-	return Device{Version: Version, Station: station, Camera: camera, Key: key, Controllers: controllers}
 }

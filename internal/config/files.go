@@ -61,11 +61,11 @@ type Seed struct {
 
 // Device is the settings of a camera's agent or of a station's meter.
 type Device struct {
-	Version     int              `yaml:"version"`
-	Station     string           `yaml:"station"`
-	Camera      string           `yaml:"camera,omitempty"`
-	Key         wire.Key         `yaml:"key"`
-	Controllers []netip.AddrPort `yaml:"controllers"`
+	Version     int              `yaml:"version" json:"version"`
+	Station     string           `yaml:"station" json:"station"`
+	Camera      string           `yaml:"camera,omitempty" json:"camera,omitempty"`
+	Key         wire.Key         `yaml:"key" json:"key"`
+	Controllers []netip.AddrPort `yaml:"controllers" json:"controllers"`
 }
 
 // Client tells an operator's commands how to reach the HTTP API. Authority is relative to the file.

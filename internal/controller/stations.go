@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/tidegate/internal/actor"
+	"example.com/tidegate/internal/replica"
 	"example.com/tidegate/internal/station"
 )
 
@@ -56,6 +57,12 @@ func (c *Core) Stations() iter.Seq2[uint32, *station.Station] {
 func (c *Core) Leads(id uint32) bool {
 	h := c.stations.byID[id]
 	return h != nil && h.leads
+}
+
+// Votes tells whether this node takes full part in a group that has a leader.
+func (c *Core) Votes(group uint32) bool {
+	status, ok := c.replicas.Status(group)
+	return ok && status.Leader != 0 && status.Waiting == "" && slices.Contains(status.Voters, replica.NodeID(c.config.ID))
 }
 
 func (s *stations) open(id uint32) *hosted {

@@ -22,7 +22,7 @@ func (s *State) Descends(revision, head uint64) bool {
 // have no use for other stations' cameras.
 func (s *State) Whole(node uint32) bool {
 	self, _ := s.Node(node)
-	return self.Site == "" || slices.Contains(s.Cluster.Members, node)
+	return self.Site == "" || s.IsMember(node)
 }
 
 // Since lists what a node needs if its copy is at the given revision.
@@ -66,7 +66,7 @@ func (s *State) Updated(update Update) (*State, bool) {
 // FoundingFor is what a node founds a new cluster from: its copy, and for a member the audit trail too.
 func (s *State) FoundingFor(node uint32) *State {
 	founding := s.CopyFor(node)
-	if slices.Contains(s.Cluster.Members, node) {
+	if s.IsMember(node) {
 		founding.Audit = s.Audit
 	}
 	return founding

@@ -2,6 +2,8 @@ package directory
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"example.com/tidegate/internal/inventory"
@@ -89,4 +91,35 @@ func compare(old, station inventory.Station) []Difference {
 		note(Add, camera.Name, describe(nil, cameraFields(camera)))
 	}
 	return differences
+}
+
+// Tally counts differences by kind, in words.
+func Tally(differences []Difference) string {
+	counts := map[string]int{}
+	for _, d := range differences {
+		if d.Camera == "" {
+			counts[string(d.Action)+" %d station"]++
+		} else {
+			counts[string(d.Action)+" %d camera"]++
+		}
+	}
+	var parts []string
+	for _, format := range slices.Sorted(maps.Keys(counts)) {
+		part := fmt.Sprintf(format, counts[format])
+		if counts[format] > 1 {
+			part += "s"
+		}
+		parts = append(parts, part)
+	}
+	return strings.Join(parts, ", ")
+}
+
+// Abridge lists names for an audit record, which must stay short and on one line.
+func Abridge(names []string) string {
+	const listed = 20
+	text := fmt.Sprintf("%.*q", MaxNameLength, names[:min(len(names), listed)])
+	if len(names) > listed {
+		text += fmt.Sprintf(" and %d more", len(names)-listed)
+	}
+	return text
 }

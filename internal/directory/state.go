@@ -50,7 +50,7 @@ type Node struct {
 
 // Record is one line of the audit trail.
 type Record struct {
-	ID     uint64    `json:"-"`
+	ID     uint64    `json:"-" cbor:"id"` // of its change
 	Time   time.Time `json:"time"`
 	Actor  string    `json:"actor"`
 	Action string    `json:"action"`
@@ -123,4 +123,17 @@ func (s *State) Controllers(station *Station) []netip.AddrPort {
 		}
 	}
 	return addrs
+}
+
+// IsMember tells whether a node should host the directory group.
+func (s *State) IsMember(node uint32) bool { return slices.Contains(s.Cluster.Members, node) }
+
+// Names lists the names of nodes.
+func (s *State) Names(nodes []uint32) []string {
+	names := make([]string, len(nodes))
+	for i, id := range nodes {
+		node, _ := s.Node(id)
+		names[i] = node.Name
+	}
+	return names
 }

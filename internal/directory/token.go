@@ -8,11 +8,15 @@ import (
 // Role is what a token may do.
 type Role string
 
-// Operate includes Read.
+// The roles.
 const (
 	Read    Role = "read"
+	Detect  Role = "detect" // only posts accuracy samples
 	Operate Role = "operate"
 )
+
+// Allows tells whether a token of this role may do what needs another.
+func (r Role) Allows(need Role) bool { return r == need || r == Operate }
 
 // Token admits its bearer to the HTTP API. The directory keeps only a hash of the secret.
 type Token struct {

@@ -30,6 +30,11 @@ func Await[T any](ctx context.Context, n *Node, work func(now time.Duration, cor
 	}
 }
 
+// Post runs work on the node's event loop, without waiting for it.
+func (n *Node) Post(work func(now time.Duration, core *controller.Core)) {
+	n.loop.Post(func(now time.Duration) { work(now, n.core) })
+}
+
 // Directory is the node's copy of the directory.
 func (n *Node) Directory() *directory.State { return n.core.Directory() }
 

@@ -68,7 +68,8 @@ func Prepare(dir string, s *scenario.Scenario, policy plan.Policy, layout plan.L
 
 func (f *Folder) writeMeters() error {
 	for i := range f.Plan.Stations {
-		settings := config.NewDevice(f.Plan.Scenario.Stations[i].Name, "", f.Plan.Secret.MeterKey(plan.ID(i)), f.Plan.MeterTargets(i))
+		settings := config.Device{Version: config.Version, Station: f.Plan.Scenario.Stations[i].Name,
+			Key: f.Plan.Secret.MeterKey(plan.ID(i)), Controllers: f.Plan.MeterTargets(i)}
 		if err := config.Save(f.meterConfig(i), settings); err != nil {
 			return err
 		}
