@@ -38,14 +38,16 @@ func (w *World) LinkProcess(station int) *vnet.Process { return w.linkProcesses[
 // Disk is a node's disk. After changing it while the node is down, call Fleet.LostDisk.
 func (w *World) Disk(node int) *store.Memory { return w.nodes.all[node].disk }
 
-// PauseBeforeGrant pauses a node for a while between its next commit and the sending of the grants.
-func (w *World) PauseBeforeGrant(node int, pauseFor time.Duration) {
+// BeforeGrant calls do once, between a node's next commit and the sending of the grants, unless it is cancelled first.
+func (w *World) BeforeGrant(node int, do func()) (cancel func()) {
+	waiting := true
 	w.nodes.withLife(node, func(l *life) {
 		l.process.Tap(func(_ netip.AddrPort, datagram []byte) {
-			if header, err := wire.Peek(datagram); err == nil && header.Kind == wire.KindGrant {
-				l.process.Tap(nil)
-				w.Fleet.Pause(node, pauseFor)
+			if header, err := wire.Peek(datagram); waiting && err == nil && header.Kind == wire.KindGrant {
+				waiting = false
+				do()
 			}
 		})
 	})
+	return func() { waiting = false }
 }

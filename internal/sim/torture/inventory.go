@@ -1,0 +1,99 @@
+package torture
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/tidegate/internal/controller"
+	"example.com/tidegate/internal/directory"
+	"example.com/tidegate/internal/sim/plan"
+	"example.com/tidegate/internal/sim/scenario"
+	"example.com/tidegate/internal/station"
+)
+
+// leaver is the group of the one camera that an inventory change may remove.
+const leaver = "leaver"
+
+// edit is an inventory change. Each adds a camera of its own, by which it can be found again.
+type edit struct {
+	station int
+	adds    string
+	maxMbps float64
+	removes bool // the leaver
+}
+
+// changeInventory has an operator add a camera and change the link's maximum, and perhaps remove a leased camera.
+func changeInventory(t *Trial, f *fault) bool {
+	d := t.dice
+	e := edit{station: d.IntN(len(t.scenario.Stations)), adds: fmt.Sprint("added-", len(t.faults))}
+	spec := &t.scenario.Stations[e.station]
+	e.maxMbps = spec.Link.Max.Mbps() * oneOf(d, 1, 1, 0.7)
+	if e.removes = d.chance(0.4) && spec.Groups[len(spec.Groups)-1].Name != leaver; e.removes {
+		group := spec.Groups[0]
+		group.Name, group.Count = leaver, 1
+		spec.Groups = append(spec.Groups, group)
+		// Once removed it is owed no answers, which is how the checker treats a muted camera.
+		t.add(scenario.Event{At: f.at, Do: scenario.Mute, For: 2 * trialEnd, Stations: []int{e.station}, Group: leaver})
+	}
+	choice, patience := t.drawNode(f, false), f.lasts
+	f.detail = fmt.Sprintf("%+v, through %s", e, f.detail)
+	f.strike = func(g *game, struck func()) {
+		g.Call(g.Pick(choice)[0], func(now time.Duration, core *controller.Core) {
+			if change, ok := e.plan(core.Directory()); ok {
+				struck()
+				core.Submit(now, change, patience, func(outcome directory.Outcome) {
+					if outcome == directory.Applied {
+						g.confirmed = append(g.confirmed, e)
+					}
+				})
+			}
+		})
+	}
+	return true
+}
+
+// plan fails where an operator would be refused: on a node that lacks the cameras, or if the floors would not fit.
+func (e edit) plan(state *directory.State) (directory.Change, bool) {
+	wish, err := state.Export()
+	if err != nil || len(wish.Stations) <= e.station {
+		return directory.Change{}, false
+	}
+	row := &wish.Stations[e.station]
+	row.MaxMbps = &e.maxMbps
+	wish.Cameras = slices.DeleteFunc(wish.Cameras, func(c directory.CameraRow) bool {
+		return e.removes && c.Station == row.Name && *c.Group == leaver
+	})
+	wish.Cameras = append(wish.Cameras, directory.CameraRow{Station: row.Name, Name: e.adds})
+	planned, err := state.Plan(wish, true)
+	return planned.Change, err == nil
+}
+
+// demandConfirmedChanges looks for each confirmed change in the ledger of every replica of its station.
+func (g *game) demandConfirmedChanges() {
+	for _, e := range g.confirmed {
+		replicas := 0
+		for node, about := range g.Plan.Nodes {
+			core := g.Core(node)
+			if core == nil || core.Station(plan.ID(e.station)) == nil {
+				continue
+			}
+			replicas++
+			added, stays := false, false
+			core.Station(plan.ID(e.station)).VisitCameras(core.Local(g.Network.Now()), func(c *station.CameraStatus) {
+				added, stays = added || c.Name == e.adds, stays || c.Group == leaver
+			})
+			if !added || e.removes && stays {
+				g.fail("node %s lacks the confirmed inventory change %+v", about.Name, e)
+			}
+		}
+		if replicas == 0 {
+			g.fail("no node has the confirmed inventory change %+v", e)
+		}
+	}
+	for node, about := range g.Plan.Nodes {
+		if core := g.Core(node); core != nil && core.Diverged() {
+			g.fail("node %s says that the directory has lost confirmed changes", about.Name)
+		}
+	}
+}
