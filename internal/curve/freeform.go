@@ -7,7 +7,7 @@ const (
 
 	// Before any sample, a departure has this size, and is alike at rates this far apart in log rate.
 	departureSize  = 0.2
-	departureReach = 1.5
+	departureReach = 1.0
 	// roughness is the part of a departure that straight lines between knots cannot follow.
 	roughness = 0.015
 )

@@ -32,6 +32,7 @@ type Learner struct {
 	doubt       float32       // the chance of a new scene that no sample has shown yet
 	noise       float32       // the camera's noise variance, as a multiple of the pool's
 	first       []reading     // kept until they have been read for the last time
+	rates       [2]lease.Rate // of the newest samples
 	reread      int
 	demandSince int // the count of samples when the demand last changed
 	belief      belief
@@ -70,7 +71,7 @@ func (l *Learner) Observe(at time.Duration, rate lease.Rate, accuracy float64) {
 		news.changes = 0 // the pool counts only the changes that come unannounced
 	}
 	l.doubt = 0
-	l.pool.learn(at, lesson{&x, &l.belief, news, r.seconds})
+	l.pool.learn(at, lesson{&x, &l.belief, news, r.seconds, l.repeats(r.rate)})
 	l.learnNoise(news, change)
 }
 
@@ -84,6 +85,14 @@ func (l *Learner) admit(at time.Duration) bool {
 	}
 	l.allowed = max(l.allowed, now) + sampleGap
 	return true
+}
+
+// repeats reports whether a new sample's rate is near one of the two before it.
+func (l *Learner) repeats(rate lease.Rate) bool {
+	near := func(other lease.Rate) bool { return 8*max(other-rate, rate-other) < rate }
+	before := l.rates
+	l.rates = [2]lease.Rate{rate, before[0]}
+	return near(before[0]) || near(before[1])
 }
 
 // interpret returns a reading as a sample, and the chance that the scene changed just before it.

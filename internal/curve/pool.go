@@ -49,6 +49,7 @@ type lesson struct {
 	belief  *belief
 	news    history
 	seconds float32 // since the camera's sample before
+	chosen  bool    // the sample is at the rate that the camera was given, it seems, not at a random one
 }
 
 func (p *Pool) learn(at time.Duration, l lesson) {
@@ -77,6 +78,11 @@ func (p *Pool) learnNoise(l lesson) {
 	miss := accuracy - p.prior.typical.curve.at(x.place)
 	trust := clamp(1-l.news.wild, 0, 1)
 	p.scatter += gain * trust * min(p.noise/x.noise, 1) * (miss*miss - p.scatter)
+	// A camera is given a rate because its own curve is high there, so that sample speaks for the group only if the
+	// camera is typical. Otherwise the typical curve grows a bump, which draws more cameras to it.
+	if l.chosen {
+		trust *= same.weight
+	}
 	// Scatter among cameras counts as noise, or a varied group's typical curve would follow every accident. It counts
 	// by half, since while the fit is poor much of it is the fit's own error.
 	p.prior.typical.add(x.place, accuracy, trust/(x.noise+max(p.scatter-p.noise, 0)/2))
@@ -86,7 +92,7 @@ func (p *Pool) learnNoise(l lesson) {
 func (p *Pool) age(now time.Duration) {
 	passed, age := float32((now - p.refitted).Seconds()), float32((now - p.born).Seconds())
 	p.refitted = now
-	memory := clamp(age/4, 1, beliefMemory)
+	memory := clamp(age/8, 1, beliefMemory)
 	p.refit(memory)
 
 	// Evidence fades only as more comes to replace it, so a long silence does not erase it.

@@ -48,7 +48,7 @@ func (t *typical) refit(base *Curve) {
 		samples.near[i] = float64(t.beside[i])
 		samples.target[i] += float64(t.target[i]) - float64(t.diagonal[i])*float64(base[i]) - samples.near[i]*float64(base[above])
 		samples.target[i+1] -= samples.near[i] * float64(base[i])
-		t.doubt[i] = 1 / (2*(t.diagonal[below]+t.diagonal[i]+t.diagonal[above]) + 1/(mostDoubt*mostDoubt))
+		t.doubt[i] = 1 / (4*(t.diagonal[below]+t.diagonal[i]+t.diagonal[above]) + 1/(mostDoubt*mostDoubt))
 	}
 	var departure [Points + 2]float64
 	allowed := looseBend

@@ -42,8 +42,7 @@ func (s *Station) placeBids(now time.Duration) {
 		}
 		if revision := c.bid.learner.Revision(); want != c.bid.placed || revision != c.bid.revision {
 			c.bid.placed, c.bid.revision = want, revision
-			want.Curve = new(c.bid.learner.Curve())
-			s.table.Set(slot, want)
+			s.table.Set(slot, allocate.Bid{Weight: want.Weight, Min: want.Min, Max: want.Max, Curve: new(c.bid.learner.Curve())})
 		}
 	}
 }
