@@ -15,15 +15,20 @@ func init() {
 	register("sim", "Simulate", "Play a scenario, check the promises and score it.", &simCommand{})
 }
 
-// runChoice is what sim and prepare are asked to play.
-type runChoice struct {
-	Scenario string      `arg:"" help:"A scenario file, or the name of a built-in one."`
-	Out      string      `required:"" type:"path" placeholder:"DIR" help:"The folder for the records and results. An earlier run's are replaced."`
-	Policy   plan.Policy `default:"tidegate" help:"tidegate, or one of its peers: equal, weighted, gcc."`
-	Seed     *uint64     `placeholder:"N" help:"Use this seed instead of the scenario's."`
+// scenarioChoice is the scenario that a command is asked to play.
+type scenarioChoice struct {
+	Scenario string  `arg:"" help:"A scenario file, or the name of a built-in one."`
+	Seed     *uint64 `placeholder:"N" help:"Use this seed instead of the scenario's."`
 }
 
-func (c *runChoice) load() (*scenario.Scenario, error) {
+// runChoice is what sim and prepare are asked to play.
+type runChoice struct {
+	scenarioChoice
+	Out    string      `required:"" type:"path" placeholder:"DIR" help:"The folder for the records and results. An earlier run's are replaced."`
+	Policy plan.Policy `default:"tidegate" help:"tidegate, or one of its peers: equal, weighted, gcc."`
+}
+
+func (c *scenarioChoice) load() (*scenario.Scenario, error) {
 	s, err := scenario.Load(c.Scenario)
 	if err == nil && c.Seed != nil {
 		s.Seed = *c.Seed

@@ -1,26 +1,20 @@
 package sweep
 
 import (
-	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
-	"slices"
-	"strings"
-	"text/tabwriter"
+	"os"
+	"path/filepath"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/tidegate/internal/sim"
 	"example.com/tidegate/internal/sim/plan"
 	"example.com/tidegate/internal/sim/scenario"
 	"example.com/tidegate/internal/sim/score"
-)
-
-// What Tidegate is held to.
-const (
-	halvedShare  = 0.9 // of the scenarios, it loses at most half of what the better peer loses
-	mostBehind   = 1.0 // points that it may ever lose more than the better peer
-	worstStudied = 10
 )
 
 // Config says what to sweep.
@@ -29,9 +23,8 @@ type Config struct {
 	Count    int
 	Workers  int
 	GCCEvery int    // gcc, which is slow, runs on every so many scenarios; 0 for none
-	Dir      string // where the scenarios are saved, for replay
-	Simulate func(context.Context, *scenario.Scenario, plan.Policy) (*score.Result, error)
-	Done     func() // called from any goroutine as each scenario ends
+	Dir      string // where the scenarios are saved, for replay, with sweep.json
+	Progress io.Writer
 }
 
 // Outcome is how the policies did on one scenario.
@@ -49,14 +42,24 @@ func Run(ctx context.Context, config Config) (Outcomes, error) {
 	outcomes := make(Outcomes, config.Count)
 	workers, ctx := errgroup.WithContext(ctx)
 	workers.SetLimit(config.Workers)
+	var done atomic.Int64
 	for i := range outcomes {
 		workers.Go(func() (err error) {
 			outcomes[i], err = runOne(ctx, config, config.First+uint64(i))
-			config.Done()
+			if n := int(done.Add(1)); err == nil && n%max(config.Count/10, 1) == 0 {
+				fmt.Fprintf(config.Progress, "%d of %d scenarios played\n", n, config.Count)
+			}
 			return err
 		})
 	}
-	return outcomes, workers.Wait()
+	if err := workers.Wait(); err != nil {
+		return nil, err
+	}
+	text, err := json.MarshalIndent(outcomes, "", "  ")
+	if err != nil {
+		return nil, err
+	}
+	return outcomes, os.WriteFile(filepath.Join(config.Dir, "sweep.json"), text, 0o644)
 }
 
 func runOne(ctx context.Context, config Config, number uint64) (Outcome, error) {
@@ -78,113 +81,11 @@ func runOne(ctx context.Context, config Config, number uint64) (Outcome, error) 
 	}
 	outcome := Outcome{Path: path, Traits: generated.Traits, Summaries: map[plan.Policy]*score.Summary{}}
 	for _, policy := range policies {
-		result, err := config.Simulate(ctx, s, policy)
+		result, err := sim.Run(ctx, sim.Options{Scenario: s, Policy: policy, Virtual: true})
 		if err != nil {
 			return Outcome{}, fmt.Errorf("%s under %s: %w", path, policy, err)
 		}
 		outcome.Summaries[policy] = &result.Summary
 	}
 	return outcome, nil
-}
-
-func (o Outcome) lost(policy plan.Policy) float64 {
-	return score.OrZero(o.Summaries[policy].AccuracyLostPct)
-}
-
-func (o Outcome) betterPeer() float64 { return min(o.lost(plan.Equal), o.lost(plan.Weighted)) }
-
-// shortfall is by how many points Tidegate misses half of the better peer's loss.
-func (o Outcome) shortfall() float64 { return o.lost(plan.Tidegate) - o.betterPeer()/2 }
-
-func (o Outcome) notHalved() bool { return o.shortfall() > 0 }
-
-func (o Outcome) farBehind() bool { return o.lost(plan.Tidegate) > o.betterPeer()+mostBehind }
-
-func (o Outcome) pausedNeedlessly() bool { return o.Summaries[plan.Tidegate].NeedlessPauseCameraS > 0 }
-
-func (o Outcome) brokePromise() bool {
-	for _, violations := range o.Summaries[plan.Tidegate].Violations {
-		if violations > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// criterion is something that only so many scenarios may show.
-type criterion struct {
-	text    string
-	failing []string
-	allowed int
-}
-
-func (all Outcomes) criteria() []criterion {
-	where := func(fails func(Outcome) bool) (names []string) {
-		for _, o := range all {
-			if fails(o) {
-				names = append(names, o.Summaries[plan.Tidegate].Scenario)
-			}
-		}
-		return names
-	}
-	return []criterion{
-		{"lost more than half of what the better peer lost", where(Outcome.notHalved), int((1-halvedShare)*float64(len(all)) + 1e-9)},
-		{"lost over a point more than the better peer", where(Outcome.farBehind), 0},
-		{"paused a camera while the floors fitted with a tenth to spare", where(Outcome.pausedNeedlessly), 0},
-		{"broke a promise", where(Outcome.brokePromise), 0},
-	}
-}
-
-func (c criterion) missed() bool { return len(c.failing) > c.allowed }
-
-// Met reports whether Tidegate met every criterion.
-func (all Outcomes) Met() bool { return !slices.ContainsFunc(all.criteria(), criterion.missed) }
-
-// Print writes each policy's losses, a verdict on each criterion, and the scenarios on which Tidegate did worst.
-func (all Outcomes) Print(out io.Writer) error {
-	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	all.printLosses(table)
-	fmt.Fprintln(table)
-	for _, c := range all.criteria() {
-		verdict := "met"
-		if c.missed() {
-			verdict = "MISSED"
-		}
-		fmt.Fprintf(table, "%s\t%s\t%d of %d (%d allowed)\t%s\n", verdict, c.text, len(c.failing), len(all), c.allowed,
-			strings.Join(c.failing[:min(len(c.failing), 5)], " "))
-	}
-	fmt.Fprintln(table)
-	all.printWorst(table)
-	return table.Flush()
-}
-
-func (all Outcomes) printLosses(table io.Writer) {
-	fmt.Fprintln(table, "accuracy lost, %\tscenarios\tmean\tmedian\tworst")
-	for _, policy := range []plan.Policy{plan.Tidegate, plan.Equal, plan.Weighted, plan.GCC} {
-		var losses []float64
-		var sum float64
-		for _, o := range all {
-			if o.Summaries[policy] != nil {
-				losses, sum = append(losses, o.lost(policy)), sum+o.lost(policy)
-			}
-		}
-		if n := len(losses); n > 0 {
-			slices.Sort(losses)
-			fmt.Fprintf(table, "%s\t%d\t%.2f\t%.2f\t%.2f\n", policy, n, sum/float64(n), losses[n/2], losses[n-1])
-		}
-	}
-}
-
-func (all Outcomes) printWorst(table io.Writer) {
-	worst := slices.SortedStableFunc(slices.Values(all), func(a, b Outcome) int { return cmp.Compare(b.shortfall(), a.shortfall()) })
-	fmt.Fprintln(table, "worst\tlost\tpeer\tcurves\tidle\tframes\twaiting\tcontrol\t")
-	for _, o := range worst[:min(len(worst), worstStudied)] {
-		summary := o.Summaries[plan.Tidegate]
-		fmt.Fprintf(table, "%s\t%.2f\t%.2f\t", summary.Scenario, o.lost(plan.Tidegate), o.betterPeer())
-		causes := summary.LostByCausePct
-		for _, part := range []*float64{causes.Allocation, causes.Idle, causes.Frames, causes.Waiting, causes.Control} {
-			fmt.Fprintf(table, "%.2f\t", score.OrZero(part))
-		}
-		fmt.Fprintln(table, strings.Join(o.Traits, ", "))
-	}
 }
