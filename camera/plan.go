@@ -52,6 +52,13 @@ func (p *Pacer[T]) Plan(now time.Duration) Plan {
 	return plan
 }
 
+// Abandon is for when the far end asks for a key frame. Nothing queued could be decoded, and it would only delay
+// that frame, so all is discarded. It returns the bytes taken off the queue.
+func (p *Pacer[T]) Abandon() (discarded int) {
+	p.broken = true
+	return p.discardFrom(0)
+}
+
 func (p *Pacer[T]) discardFrom(first int) (bytes int) {
 	for i := first; i < len(p.frames); i++ {
 		bytes += p.frames[i].Left

@@ -127,7 +127,9 @@ func (h *Host) takeNotices(now time.Duration, message []byte) {
 		if notice.Kind == video.KeyFrameRequest && int(notice.Camera) < len(h.cameras) {
 			c := &h.cameras[notice.Camera]
 			c.catchUp(h.now)
-			c.encoder.RequestKey()
+			if c.pacer != nil {
+				c.encoder.Refund(c.pacer.Abandon())
+			}
 		}
 	}
 }
