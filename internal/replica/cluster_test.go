@@ -289,7 +289,6 @@ type testMachine struct {
 	group             uint32
 	state             chain
 	leading, inFlight bool
-	salvaged          []chain
 }
 
 func (m *testMachine) propose() {
@@ -347,7 +346,3 @@ func (m *testMachine) Follow(time.Duration, bool) { m.leading, m.inFlight = fals
 func (m *testMachine) Witnessed() lease.Seq { return m.node.histories[m.group].witnessed }
 
 func (m *testMachine) Warm(time.Duration) bool { return !m.node.cold }
-
-func (m *testMachine) Salvage(_ time.Duration, snapshot []byte) {
-	m.salvaged = append(m.salvaged, chain(binary.BigEndian.Uint64(snapshot)))
-}

@@ -125,7 +125,7 @@ func (g *group) nextRecord() store.Record {
 	d, log := &g.disk, &g.log
 	r := record{Number: d.records, Member: g.member, Term: log.term, Vote: log.vote, Commit: log.commit, After: d.index}
 	if d.records == 0 || d.spareBytes < 0 || !log.holds(d.index) {
-		r.Number, r.After, r.Salvage, d.spareBytes = 0, log.applied, g.salvage, minLogBytes
+		r.Number, r.After, d.spareBytes = 0, log.applied, minLogBytes
 		if !log.blank() {
 			r.Snapshot = &storedSnapshot{At: log.at(log.applied), Voters: log.members.GetVoters(),
 				Learners: log.members.GetLearners(), Data: g.machine.Snapshot()}
@@ -147,7 +147,7 @@ func (g *group) synced(err error) {
 	d := &g.disk
 	d.writing = false
 	if err != nil {
-		d.syncing = d.syncing[:0]
+		d.held, d.syncing = append(d.syncing, d.held...), nil
 		g.saveAll()
 		return
 	}

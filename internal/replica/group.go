@@ -38,7 +38,6 @@ type group struct {
 	survey   survey
 	doubt    *doubt   // while set, the replica neither votes nor acknowledges
 	floor    position // it votes for no log that ends before this, its own included
-	salvage  [][]byte
 
 	touched, proposing, claims, closed bool
 }
@@ -52,7 +51,7 @@ type told struct {
 
 // resume takes up a replica from the disk.
 func (g *group) resume(stored *storedGroup) error {
-	g.log, g.salvage, g.disk.named = stored.log, stored.salvage, true
+	g.log, g.disk.named = stored.log, true
 	g.disk.index, g.disk.commit = g.log.last().Index, g.log.commit
 	g.disk.records, g.disk.spareBytes = stored.records, minLogBytes/int(1+g.id%4) // groups' snapshots take turns
 	if !g.log.blank() {
@@ -61,7 +60,6 @@ func (g *group) resume(stored *storedGroup) error {
 		}
 	}
 	g.beginDoubt()
-	g.offerSalvage()
 	return nil
 }
 
@@ -230,17 +228,12 @@ func snapshotPosition(snapshot *pb.Snapshot) position {
 
 // install replaces the log and the machine's state with the leader's snapshot.
 func (g *group) install(snapshot *pb.Snapshot) {
-	at := snapshotPosition(snapshot)
-	if !sameEra(at.Term, g.log.at(g.log.applied).Term) {
-		g.setAside()
-	}
 	if err := g.machine.Restore(g.host.now, snapshot.GetData()); err != nil {
 		panic(fmt.Sprintf("group %d: restore the leader's snapshot: %v", g.id, err))
 	}
-	g.log.reset(at, snapshot.GetMetadata().GetConfState())
+	g.log.reset(snapshotPosition(snapshot), snapshot.GetMetadata().GetConfState())
 	g.host.peersStale = true
 	g.saveAll()
-	g.offerSalvage()
 }
 
 func (g *group) tick() {

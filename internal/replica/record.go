@@ -28,8 +28,7 @@ type record struct {
 	Member             uint64
 	Term, Vote, Commit uint64
 	Snapshot           *storedSnapshot
-	Salvage            [][]byte // in the first record only
-	After              uint64   // the index before Entries
+	After              uint64 // the index before Entries
 	Entries            []storedEntry
 }
 
@@ -53,7 +52,6 @@ type storedGroup struct {
 	records  uint64
 	log      raftLog
 	snapshot []byte
-	salvage  [][]byte
 }
 
 func mustEncode(value any) []byte {
@@ -105,7 +103,7 @@ func readLog(records [][]byte) (*storedGroup, error) {
 func (s *storedGroup) add(r *record) bool {
 	log := &s.log
 	if r.Number == 0 {
-		s.member, s.salvage = r.Member, r.Salvage
+		s.member = r.Member
 		if snapshot := r.Snapshot; snapshot != nil {
 			log.reset(snapshot.At, &pb.ConfState{Voters: snapshot.Voters, Learners: snapshot.Learners})
 			s.snapshot = snapshot.Data

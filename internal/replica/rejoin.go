@@ -90,32 +90,8 @@ func (g *group) settle(term uint64, floor position) {
 func (g *group) discardLog() {
 	g.host.log.Warn("the group has gone on without entries that this replica saw committed", "group", g.id,
 		"applied", g.log.at(g.log.applied).seq())
-	g.setAside()
 	g.floor = later(g.floor, g.log.last())
 	g.log.reset(position{}, nil)
 	g.saveAll()
 	g.restartRaft()
-}
-
-// setAside keeps the machine's state for Salvage, before another history replaces it.
-func (g *group) setAside() {
-	if _, salvages := g.machine.(Salvager); salvages && !g.log.blank() {
-		g.salvage = append(g.salvage, g.machine.Snapshot())
-	}
-}
-
-func (g *group) offerSalvage() {
-	if salvager, salvages := g.machine.(Salvager); salvages && !g.log.blank() {
-		for _, snapshot := range g.salvage {
-			salvager.Salvage(g.host.now, snapshot)
-		}
-	}
-}
-
-// Salvaged discards all that Salvage has offered, once the group holds whatever was worth keeping.
-func (h *Host) Salvaged(group uint32) {
-	if g := h.groupByID[group]; g != nil && len(g.salvage) > 0 && !g.log.blank() {
-		g.salvage = nil
-		g.saveAll()
-	}
 }

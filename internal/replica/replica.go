@@ -41,13 +41,6 @@ type Warmer interface {
 	Warm(now time.Duration) bool
 }
 
-// Salvager is a Machine that can keep changes which its group has lost.
-type Salvager interface {
-	// Salvage offers the Snapshot that this replica had before it took on a history that may lack part of it.
-	// It is offered again after each restart, until Host.Salvaged is called.
-	Salvage(now time.Duration, snapshot []byte)
-}
-
 // Config connects a Host to its node.
 type Config struct {
 	Node NodeID

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestGroupMovesToOtherNodesAndMissesNoEpoch(t *testing.T) {
+	for _, voters := range [][]NodeID{{1, 2, 4}, {4, 2, 3}, {4, 5, 6}, {1, 2, 3, 4, 5}, {6}} {
+		c := running(t, 3, 1)
+		for range 3 {
+			c.addNode()
+		}
+		c.place(1, Placement{Voters: voters, Existing: true})
+		c.run(8 * time.Second)
+		c.requireWhole()
+		c.requireGapUnder(testEpoch + tick)
+		for _, n := range c.nodes {
+			wanted := slices.Contains(voters, n.id)
+			if (len(n.machines) > 0) != wanted || (n.disk.Size() > 0) != wanted || (n.leads() > 0) != (n.id == voters[0]) {
+				t.Fatalf("placed on %v, node %d has %d bytes and %+v", voters, n.id, n.disk.Size(), n.status(1))
+			}
+		}
+	}
+}
+
+func TestDeadNodeIsReplacedAndLeavesWhenItReturns(t *testing.T) {
+	c := running(t, 3, 1)
+	c.node(3).kill()
+	c.place(1, Placement{Voters: []NodeID{1, 2, c.addNode().id}, Existing: true})
+	c.run(time.Second)
+	c.node(1).kill()
+	c.run(time.Second)
+	c.requireGapUnder(failoverGap)
+	c.node(1).start()
+	c.node(3).start()
+	c.run(2 * time.Second)
+	c.requireWhole()
+	if len(c.node(3).machines) > 0 {
+		t.Fatalf("node 3 still has %+v", c.node(3).status(1))
+	}
+}
+
+func TestGroupsComeAndGoWhileOthersRun(t *testing.T) {
+	c := running(t, 3, 1)
+	c.place(2, Placement{Voters: []NodeID{2, 3, 1}, Generation: 9})
+	c.run(testEpoch)
+	c.requireLeads(1, 1, 0)
+	if generation := c.histories[2].newest.Generation; generation != 9 {
+		t.Fatalf("generation %d, want 9", generation)
+	}
+	for _, n := range c.nodes {
+		n.host.Remove(1)
+		c.run(time.Second)
+	}
+	for _, n := range c.nodes {
+		if logs, _ := n.disk.Load(); len(logs) != 1 || len(n.machines) != 1 {
+			t.Fatalf("node %d has %d logs and %d machines", n.id, len(logs), len(n.machines))
+		}
+	}
+}
+
+func TestKeptValueOutlivesAFullDiskAndARestart(t *testing.T) {
+	c := running(t, 1, 1)
+	n := c.node(1)
+	n.disk.Full = true
+	n.host.Keep([]byte("copy"))
+	c.run(time.Second)
+	n.disk.Full = false
+	c.run(time.Second)
+	n.restartWith(n.disk)
+	if kept := string(n.host.Kept()); kept != "copy" {
+		t.Fatalf("kept %q", kept)
+	}
+}
