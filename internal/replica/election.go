@@ -42,6 +42,7 @@ func (g *group) setRole(state raft.StateType, leader uint64) {
 		g.awaitBallot()
 	case changed && state == raft.StateLeader:
 		g.election.campaignAt, g.lead, h.peersStale = 0, leadership{since: h.clock, majorityAt: h.clock}, true
+		g.lead.outrun = g.trailsWorld()
 		if len(g.log.entries) > 0 {
 			h.stats.Elections++
 		}

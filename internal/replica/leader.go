@@ -53,7 +53,7 @@ func (g *group) tickLeader() {
 		}
 		lead.dueIndex, lead.lastIndex, lead.markAt = lead.lastIndex, last, h.clock
 	}
-	lead.outrun = g.log.last().before(positionOf(g.machine.Witnessed()))
+	lead.outrun = g.trailsWorld()
 	if g.chaseLaggards() || h.clock-lead.beatAt >= idleBeat {
 		lead.beatAt = h.clock
 		g.raft.Tick()
@@ -62,6 +62,8 @@ func (g *group) tickLeader() {
 	g.considerHandOver()
 	g.drain()
 }
+
+func (g *group) trailsWorld() bool { return g.log.last().before(positionOf(g.machine.Witnessed())) }
 
 // chaseLaggards asks how the live followers that are behind stand, and reports whether there are any.
 // One of them may have lost its disk.

@@ -50,7 +50,8 @@ func (g *group) tryRejoin() {
 	if len(voters) == 0 && len(g.placement.Voters) == 0 {
 		return
 	}
-	if len(g.silentVoters()) == 0 {
+	alone := len(voters) == 1 && voters[0] == g.member // so nobody can vouch for its disk
+	if len(g.silentVoters()) == 0 && !alone {
 		all := outlineOf(g.survey.standings)
 		g.settle(max(all.term, g.log.term), all.last)
 		return

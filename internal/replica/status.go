@@ -58,6 +58,8 @@ func (g *group) waiting() (why string, needsRecovery bool) {
 	switch {
 	case some.outrun() && (late || len(voters) == 0) && len(absent) > 0:
 		return outrunText(some.witnessed, some.last) + ", so a disk is old or lost: waiting for " + h.names(absent) + orRecover, true
+	case some.outrun() && late:
+		return outrunText(some.witnessed, some.last) + orRecover, true
 	case len(voters) == 0 && len(absent) > 0:
 		return "this replica is empty: waiting to hear from " + h.names(absent), late
 	case len(voters) == 0 && (some.outrun() || g.placement.Existing && late):
@@ -67,7 +69,11 @@ func (g *group) waiting() (why string, needsRecovery bool) {
 	case !majorityAmong(reached, voters) && g.leaderless() > orderly+askPeriod:
 		return "no majority: waiting for the data of " + h.names(absent) + orRecover, late
 	case g.doubt != nil:
-		return "this disk may be old: waiting a lease period to hear from " + h.names(g.silentVoters()), false
+		why = "this disk may be old: waiting out a lease period"
+		if silent := g.silentVoters(); len(silent) > 0 {
+			why += ", or for " + h.names(silent)
+		}
+		return why, false
 	case !slices.Contains(voters, g.member):
 		return "waiting for the leader to admit this replica", false
 	}
