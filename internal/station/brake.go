@@ -8,7 +8,7 @@ import (
 )
 
 // leaderSilence is how long after the last entry a follower starts to brake in the leader's place.
-var leaderSilence = Epoch + 30*time.Millisecond
+const leaderSilence = Epoch + 30*time.Millisecond
 
 // brake is the limit that this replica last told the cameras, in a brake or with their grants.
 type brake struct {

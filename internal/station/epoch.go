@@ -10,7 +10,8 @@ import (
 )
 
 const (
-
+	// Epoch is the usual time between a station's entries.
+	Epoch = 100 * time.Millisecond
 	// hurriedEpoch is the time between entries while bandwidth comes free for a new incident.
 	hurriedEpoch = 30 * time.Millisecond
 	// leastGap lets requests that arrive together share an entry, and bounds what a flood of them costs.
@@ -20,8 +21,6 @@ const (
 )
 
 var (
-	// Epoch is the usual time between a station's entries.
-	Epoch = 100 * time.Millisecond
 	// rungShares is how much of the bandwidth above the floors each rung divides.
 	rungShares = [lease.Rungs]float64{1, 0.88, 0.7, 0.5, 0.3, 0.12}
 	rungLives  = lease.Lives{shortLife, shortLife, shortLife, shortLife, shortLife, lease.Period}
@@ -51,7 +50,7 @@ func (e *epoch) land(data []byte) bool {
 // hurry brings the next entry forward, and those after it until the short rungs have turned over.
 func (e *epoch) hurry(now time.Duration) {
 	e.due = min(e.due, max(now, e.stamped+leastGap))
-	e.hurryUntil = now + rungLives[0] + 2*hurriedEpoch
+	e.hurryUntil = now + shortLife + 2*hurriedEpoch
 }
 
 func (s *Station) advanceEpoch(now time.Duration) time.Duration {
