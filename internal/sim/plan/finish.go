@@ -49,14 +49,9 @@ func (p *Plan) Finish(records fs.FS, run score.Run, extras Extras) (*Outcome, er
 	if err != nil {
 		return nil, err
 	}
-	if err := p.ReadCommitments(records, span(0, len(p.Stations)), run.Stations); err != nil {
+	if err := readCommitments(records, run.Stations); err != nil {
 		return nil, err
 	}
-	return p.Score(report, run, extras)
-}
-
-// Score completes a run that has been checked.
-func (p *Plan) Score(report check.Report, run score.Run, extras Extras) (*Outcome, error) {
 	run.Scenario, run.Policy, run.Peer = p.Scenario, string(p.Policy), p.Policy != Tidegate
 	run.Violations, run.Checked = map[string]int64{}, map[string]int64{}
 	for _, promise := range check.Promises {
@@ -66,20 +61,20 @@ func (p *Plan) Score(report check.Report, run score.Run, extras Extras) (*Outcom
 	return &Outcome{Result: result, Report: report, Extras: extras}, err
 }
 
-// ReadCommitments fills in, for some of all the stations, what their leaders recorded committing.
-func (p *Plan) ReadCommitments(records fs.FS, some []int, all []score.StationRun) error {
+// readCommitments fills in what each station's leaders recorded committing.
+func readCommitments(records fs.FS, stations []score.StationRun) error {
 	run, err := record.Open(records)
 	if err != nil {
 		return err
 	}
 	var workers errgroup.Group
 	workers.SetLimit(runtime.GOMAXPROCS(0))
-	for _, i := range some {
+	for i := range stations {
 		workers.Go(func() error {
 			logs := slices.DeleteFunc(run.StationLogs(ID(i)), func(log *record.Log) bool { return log.Source != record.FromLedger })
 			return run.Merge(logs, func(_ *record.Log, r record.Record) error {
 				if entry, ok := r.(*record.Entry); ok {
-					all[i].Ledger = append(all[i].Ledger, score.Commitment{
+					stations[i].Ledger = append(stations[i].Ledger, score.Commitment{
 						At: entry.Stamp, Estimate: lease.Rate(entry.Estimate), Committed: lease.Rate(entry.Committed),
 					})
 				}

@@ -239,10 +239,18 @@ func (f *Fleet) changed(node int) {
 }
 
 func (f *Fleet) record(node int) {
+	state := f.State(node)
+	state.LostDisk = f.nodes[node].lostDisk && f.nodes[node].ready
+	f.log.Write(&state)
+	_ = f.log.Flush() // the machine may lose power; Close reports a failure
+}
+
+// State describes a node now, for the checker.
+func (f *Fleet) State(node int) record.Node {
 	state := &f.nodes[node]
-	f.log.Write(&record.Node{
+	return record.Node{
 		At: f.driver.Now(), Name: f.plan.Nodes[node].Name, Running: state.running(),
 		CutFromPeers: state.peers.out > 0, CutFromCameras: state.cameras.out > 0,
-		SyncDelay: state.syncDelay, DiskFull: state.fullDisk > 0, LostDisk: state.lostDisk && state.ready,
-	})
+		SyncDelay: state.syncDelay, DiskFull: state.fullDisk > 0,
+	}
 }

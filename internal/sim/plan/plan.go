@@ -5,6 +5,8 @@
 package plan
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -36,6 +38,8 @@ type Plan struct {
 	FirstPort uint16 // of the nodes on each host, and of each link on its LAN
 	Nodes     []Node // none under a peer's policy
 	Stations  []Station
+	// Hosts are the machines that share the run, those with stations first. There are none if one plays it all.
+	Hosts []netip.Addr
 }
 
 // Node is where a controller stands.
@@ -79,8 +83,14 @@ func New(s *scenario.Scenario, policy Policy, secret wire.Secret, layout Layout)
 			p.Stations[i].Outside = layout.StationHosts[host]
 		}
 	}
+	p.Hosts = slices.Clone(layout.StationHosts)
 	if policy != Tidegate {
 		return p, nil
+	}
+	for _, host := range layout.NodeHosts {
+		if len(p.Hosts) > 0 && !slices.Contains(p.Hosts, host) {
+			p.Hosts = append(p.Hosts, host)
+		}
 	}
 	p.addNodes(layout)
 	return p, p.placeReplicas()
@@ -154,6 +164,12 @@ func (p *Plan) Manifest() record.Manifest {
 		manifest.Stations = append(manifest.Stations, station)
 	}
 	return manifest
+}
+
+// Fingerprint tells this run from any other, and reveals nothing.
+func (p *Plan) Fingerprint() string {
+	sum := sha256.Sum256(p.Secret[:])
+	return hex.EncodeToString(sum[:8])
 }
 
 // ID is the product's id of the node or station with this index.

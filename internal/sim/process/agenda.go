@@ -15,6 +15,7 @@ type agenda struct {
 	posted  chan func()
 	closed  chan struct{}
 	failure error
+	after   func() // if set, called after each piece of work
 }
 
 type agendaItem struct {
@@ -68,6 +69,9 @@ func (a *agenda) runUntil(ctx context.Context, done func() bool) error {
 				a.items = a.items[1:]
 				due.do()
 			}
+		}
+		if a.after != nil {
+			a.after()
 		}
 	}
 	return a.failure

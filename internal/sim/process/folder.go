@@ -27,7 +27,7 @@ const (
 )
 
 // Files are the patterns of all that a run on real processes adds to its folder, besides the records.
-var Files = []string{planFile, "cluster", "logs", "tallies", "origin-*.json", "controllers-*.csv"}
+var Files = []string{planFile, "cluster", "logs", "tallies", "usage", "origin-*.json"}
 
 // Folder is a prepared run.
 type Folder struct {

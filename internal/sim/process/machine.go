@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/netip"
 	"os"
 	"slices"
@@ -13,7 +14,6 @@ import (
 	"example.com/tidegate/internal/record"
 	"example.com/tidegate/internal/sim/plan"
 	"example.com/tidegate/internal/sim/scenario"
-	"example.com/tidegate/internal/sim/score"
 )
 
 const (
@@ -57,22 +57,44 @@ type machine struct {
 	usageLog []byte
 }
 
-// Play runs a prepared folder on this machine, and then checks and scores it. No process outlives the call.
-func (f *Folder) Play(ctx context.Context, options Options) (*plan.Outcome, error) {
-	m := &machine{agenda: newAgenda(), folder: f, options: options, name: "local", share: shareOf(f.Plan, netip.Addr{})}
-	if err := m.play(ctx); err != nil {
-		return nil, err
-	}
-	stations := make([]score.StationRun, len(f.Plan.Stations))
-	lag, err := f.readTallies(m.share.stations, stations)
-	if err != nil {
-		return nil, err
-	}
-	run, extras := m.usage.fill(score.Run{Mode: plan.ModeProcesses, Stations: stations, Lag: lag})
-	return f.Plan.Finish(f.records(), run, extras)
+// company is the other machines of a run, or the lack of them.
+type company interface {
+	// agreeOrigin waits until all is ready, and sets the machine's origin.
+	agreeOrigin(ctx context.Context) error
+	// leaders calls use, on the supervisor's goroutine, with who led when an event came due.
+	leaders(ctx context.Context, event int, use func(plan.Leaders))
 }
 
-func (m *machine) play(ctx context.Context) (err error) {
+func (f *Folder) newMachine(name string, host netip.Addr, options Options) *machine {
+	return &machine{agenda: newAgenda(), folder: f, options: options, name: name, share: shareOf(f.Plan, host)}
+}
+
+// Play runs a whole prepared run on this machine, and then checks and scores it. No process outlives the call.
+func (f *Folder) Play(ctx context.Context, options Options) (*plan.Outcome, error) {
+	m := f.newMachine("local", netip.Addr{}, options)
+	if err := m.play(ctx, alone{m}); err != nil {
+		return nil, err
+	}
+	return f.finish()
+}
+
+type alone struct{ *machine }
+
+func (m alone) agreeOrigin(ctx context.Context) error {
+	err := m.await(ctx, "the processes to start and every station to elect a leader", func() bool {
+		return m.allReady() && (len(m.nodes) == 0 || m.folder.Plan.Settled(m.fleet.Leaders()))
+	})
+	m.origin = m.Now() + startLead
+	return errors.Join(err, m.records().WriteClock(record.Clock{Origin: m.origin}))
+}
+
+func (m alone) leaders(_ context.Context, _ int, use func(plan.Leaders)) { use(m.fleet.Leaders()) }
+
+func (m *machine) records() record.Machine {
+	return record.Machine{Store: m.folder.records(), Name: m.name}
+}
+
+func (m *machine) play(ctx context.Context, others company) (err error) {
 	if m.options.Executable == "" {
 		if m.options.Executable, err = os.Executable(); err != nil {
 			return err
@@ -81,31 +103,30 @@ func (m *machine) play(ctx context.Context) (err error) {
 	if err := errors.Join(m.checkSize(), os.MkdirAll(m.folder.path("logs"), 0o750)); err != nil {
 		return err
 	}
-	records := record.Machine{Store: m.folder.records(), Name: m.name}
-	nodeLog, err := records.Nodes()
-	if err != nil {
+	nodeLog, err := m.records().Nodes()
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s has been played already; prepare it again", m.folder.Dir)
+	} else if err != nil {
 		return err
 	}
 	defer func() {
 		m.stopAll()
-		err = errors.Join(err, nodeLog.Close(m.Now()))
-		if m.usageLog != nil {
-			err = errors.Join(err, os.WriteFile(m.folder.path("controllers-"+m.name+".csv"), m.usageLog, 0o600))
-		}
+		err = errors.Join(err, nodeLog.Close(m.Now()), m.saveUsage())
 	}()
 	m.fleet = plan.NewFleet(m.folder.Plan, m, nodeLog)
 	m.startNodes()
 	m.startParts()
-	if err := m.await(ctx, "the processes to start and every station to elect a leader", m.allReady); err != nil {
+	if err := others.agreeOrigin(ctx); err != nil {
 		return err
 	}
-	m.origin = m.Now() + startLead
-	if err := errors.Join(m.folder.begin(m.name, m.origin), records.WriteClock(record.Clock{Origin: m.origin})); err != nil {
+	if err := m.folder.begin(m.name, m.origin); err != nil {
 		return err
 	}
-	m.fleet.Schedule(m.origin, m.fire)
+	m.fleet.Schedule(m.origin, func(event int) {
+		others.leaders(ctx, event, func(leaders plan.Leaders) { m.strike(event, leaders) })
+	})
 	m.scheduleReadings()
-	if err := m.runUntil(ctx, func() bool { return m.Now() >= m.origin+m.folder.Plan.Scenario.End() }); err != nil {
+	if err := m.runUntil(ctx, func() bool { return m.Now() >= m.origin+m.folder.Plan.End() }); err != nil {
 		return err
 	}
 	return m.await(ctx, "the camera hosts and links to finish", func() bool { return m.playing == 0 })
@@ -128,15 +149,12 @@ func (m *machine) await(ctx context.Context, what string, done func() bool) erro
 }
 
 func (m *machine) allReady() bool {
-	if slices.ContainsFunc(m.roles, func(r *role) bool { return !r.ready }) {
-		return false
-	}
-	return len(m.nodes) == 0 || m.folder.Plan.Settled(m.fleet.Leaders())
+	return !slices.ContainsFunc(m.roles, func(r *role) bool { return !r.ready })
 }
 
-func (m *machine) fire(event int) {
+func (m *machine) strike(event int, leaders plan.Leaders) {
 	p := m.folder.Plan
-	for _, node := range p.Pick(p.Scenario.Events[event].Node, m.fleet.Leaders()) {
+	for _, node := range p.Pick(p.Scenario.Events[event].Node, leaders) {
 		if m.nodes[node] != nil {
 			m.fleet.Strike(node, event)
 			m.tell(node, &p.Scenario.Events[event])

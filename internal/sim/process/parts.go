@@ -2,12 +2,10 @@ package process
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"time"
 
 	"example.com/tidegate/internal/sim/plan"
-	"example.com/tidegate/internal/sim/score"
 )
 
 // hopelessLag is how far behind a part may fall before the run is given up.
@@ -67,19 +65,4 @@ func (m *machine) hearPart(r *role, status partStatus) {
 	if status.Behind > hopelessLag {
 		m.fail(m.tooSmall(fmt.Sprintf("a %s process fell %.1f s behind real time", r.kind, status.Behind.Seconds())))
 	}
-}
-
-// readTallies fills in some of all the stations, and returns how late their parts ran.
-func (f *Folder) readTallies(some []int, all []score.StationRun) (lag score.Histogram, err error) {
-	for _, station := range some {
-		var host tally[score.HostTally]
-		var link tally[score.LinkTally]
-		if err := errors.Join(f.load(tallyFile(Cameras, station), &host), f.load(tallyFile(Link, station), &link)); err != nil {
-			return lag, err
-		}
-		all[station].Host, all[station].Link = host.Tally, link.Tally
-		lag.Merge(host.Lag)
-		lag.Merge(link.Lag)
-	}
-	return lag, nil
 }

@@ -3,9 +3,11 @@ package process
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
+	"slices"
 
 	"example.com/tidegate/internal/sim/plan"
 	"example.com/tidegate/internal/sim/scenario"
@@ -50,4 +52,19 @@ func portsFree(host netip.Addr, first, count int) error {
 		}
 	}
 	return nil
+}
+
+// SharedLayout spreads a run over several machines. Each answers the others on port, and gives its nodes the next ones.
+func SharedLayout(s *scenario.Scenario, nodeHosts, stationHosts []netip.Addr, port uint16) (plan.Layout, error) {
+	for _, hosts := range [][]netip.Addr{nodeHosts, stationHosts} {
+		for i, host := range hosts {
+			if !host.Is4() || host.IsUnspecified() || slices.Contains(hosts[:i], host) {
+				return plan.Layout{}, fmt.Errorf("%s: name each machine once in a list, by its own IPv4 address", host)
+			}
+		}
+	}
+	if count := len(s.NodeNames())*plan.PortsPerNode + 1; port == 0 || int(port)+count > math.MaxUint16 {
+		return plan.Layout{}, fmt.Errorf("the run may need %d ports, which do not fit from %d on", count, port)
+	}
+	return plan.Layout{NodeHosts: nodeHosts, StationHosts: stationHosts, FirstPort: port + 1}, nil
 }

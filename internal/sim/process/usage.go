@@ -3,6 +3,7 @@ package process
 import (
 	"fmt"
 	"math"
+	"os"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -85,7 +86,7 @@ func (m *machine) scheduleReadings() {
 			m.usage.ControllerPeak += m.nodes[node].gauge.peak
 		}
 	})
-	m.At(m.origin+s.End(), func() {})
+	m.At(m.origin+m.folder.Plan.End(), func() {})
 	var tick func()
 	tick = func() {
 		played := (m.Now() - m.origin).Truncate(time.Second)
@@ -123,4 +124,12 @@ func (m *machine) logControllers(played time.Duration) {
 		m.usageLog = fmt.Appendf(m.usageLog, "%.0f,%s,%.2f,%.1f,%.1f\n", played.Seconds(), sheet.Escape(m.folder.Plan.Nodes[node].Name),
 			r.gauge.cpu().Seconds(), float64(r.gauge.rss)/1e6, float64(diskUse(m.dataDir(node)))/1e6)
 	}
+}
+
+func (m *machine) saveUsage() error {
+	err := m.folder.save("usage/"+m.name+".json", m.usage)
+	if err != nil || m.usageLog == nil {
+		return err
+	}
+	return os.WriteFile(m.folder.path("usage", m.name+".csv"), m.usageLog, 0o600)
 }
