@@ -41,8 +41,8 @@ func (g *group) setRole(state raft.StateType, leader uint64) {
 	case changed && state == raft.StateCandidate:
 		g.awaitBallot()
 	case changed && state == raft.StateLeader:
-		g.election.campaignAt, g.lead, h.peersStale = 0, leadership{since: h.clock, majorityAt: h.clock}, true
-		g.lead.outrun = g.trailsWorld()
+		g.election.campaignAt, g.lead, h.peersStale = 0, leadership{since: h.clock, inherited: g.log.last().Index, majorityAt: h.clock}, true
+		g.lead.outrun, g.lead.changeIndex = g.trailsWorld(), g.lead.inherited+1
 		if len(g.log.entries) > 0 {
 			h.stats.Elections++
 		}
@@ -124,17 +124,24 @@ func (g *group) campaignIfDue() {
 // awaitBallot leaves a candidate time to win, for which a majority must sync its votes.
 func (g *group) awaitBallot() {
 	h := g.host
+	wait := ballot + min(g.leaderless()/4, time.Second) + time.Duration(h.config.Random.Int64N(int64(ballot)))
+	lag, _ := g.majorityLag()
+	g.election.campaignAt = h.clock + wait + 3*lag
+}
+
+// majorityLag is how long the quickest majority of live voters takes to sync, if a majority can.
+func (g *group) majorityLag() (lag time.Duration, ok bool) {
 	var lags []time.Duration
 	for _, voter := range g.voters() {
-		if h.Alive(nodeOf(voter)) {
-			lags = append(lags, h.headerOf(nodeOf(voter)).syncLag)
+		if node := nodeOf(voter); g.host.Alive(node) && g.host.headerOf(node).flags&flagDiskFails == 0 {
+			lags = append(lags, g.host.headerOf(node).syncLag)
 		}
 	}
-	wait := ballot + min(g.leaderless()/4, time.Second) + time.Duration(h.config.Random.Int64N(int64(ballot)))
-	if slices.Sort(lags); len(lags) > 0 {
-		wait += 3 * lags[min(majorityOf(g.voters()), len(lags))-1]
+	if len(lags) < majorityOf(g.voters()) {
+		return 0, false
 	}
-	g.election.campaignAt = h.clock + wait
+	slices.Sort(lags)
+	return lags[majorityOf(g.voters())-1], true
 }
 
 // rank is a voter's place in line. The preferred leader comes first, and nodes that are unfit last. The others'

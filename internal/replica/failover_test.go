@@ -200,3 +200,39 @@ func TestRollingRestartMissesNoEpoch(t *testing.T) {
 	}
 	c.requireGapUnder(testEpoch + tick)
 }
+
+func TestFailoverCostsTwoSyncs(t *testing.T) {
+	const sync = 80 * time.Millisecond
+	c := running(t, 3, 1)
+	c.run(testEpoch / 2)
+	c.node(1).kill()
+	for _, n := range c.nodes[1:] {
+		n.syncDelay = sync
+		n.after(0, func() { n.host.Disconnected(c.now, 1) })
+	}
+	before := c.histories[1].newest
+	c.run(2*sync + tick)
+	if c.histories[1].newest == before {
+		t.Fatal("no entry was committed")
+	}
+}
+
+func TestObstacleNamesWhatHoldsAGroupUp(t *testing.T) {
+	c := running(t, 3, 1)
+	for _, step := range []struct {
+		fault func()
+		want  Obstacle
+	}{
+		{func() { c.node(2).syncDelay = slowSync }, NoObstacle},
+		{c.node(3).kill, SlowDisks},
+		{func() { c.node(2).syncDelay = 0 }, NoObstacle},
+		{func() { c.node(2).disk.Full = true }, SlowDisks},
+		{c.node(2).kill, NoMajority},
+	} {
+		step.fault()
+		c.run(time.Second)
+		if got := c.node(1).host.Obstacle(1); got != step.want {
+			t.Fatalf("at %v: obstacle %d, want %d", c.now, got, step.want)
+		}
+	}
+}

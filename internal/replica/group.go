@@ -125,7 +125,7 @@ func (g *group) drain() {
 // tell keeps the machine informed of who leads.
 func (g *group) tell() {
 	now := told{ever: true, leaderKnown: g.leader != 0 && g.state != raft.StateLeader}
-	if g.state == raft.StateLeader && g.log.at(g.log.applied).Term == g.log.term && !g.lead.outrun {
+	if g.state == raft.StateLeader && g.log.applied >= g.lead.inherited && !g.lead.outrun {
 		now.leadTerm = g.log.term
 	}
 	if now == g.told {

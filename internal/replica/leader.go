@@ -19,7 +19,10 @@ const (
 
 // leadership is the state of one term as leader.
 type leadership struct {
-	since      time.Duration
+	since time.Duration
+	// inherited is where the log ended at the election. With that applied, the machine's first entry can share a
+	// sync with the empty one that opens the term.
+	inherited  uint64
 	majorityAt time.Duration // when a majority was last alive
 	choresAt   time.Duration
 	beatAt     time.Duration

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"go.etcd.io/raft/v3"
 )
@@ -22,6 +23,31 @@ func (h *Host) Leader(group uint32) NodeID {
 		return nodeOf(g.leader)
 	}
 	return 0
+}
+
+// Obstacle is what keeps a group from electing a leader and committing at its usual pace.
+type Obstacle uint8
+
+// The obstacles.
+const (
+	NoObstacle Obstacle = iota
+	NoMajority          // this replica cannot reach a majority of voters
+	SlowDisks           // every majority within reach has a disk that is slow or failing
+)
+
+// noticeableSync is a sync time that makes up a fair share of an election.
+const noticeableSync = 30 * time.Millisecond
+
+// Obstacle tells what holds a group up, as far as this node can see. A Machine may call it.
+func (h *Host) Obstacle(group uint32) Obstacle {
+	g := h.groupByID[group]
+	if g == nil || !g.majorityAlive() {
+		return NoMajority
+	}
+	if lag, ok := g.majorityLag(); !ok || lag >= noticeableSync {
+		return SlowDisks
+	}
+	return NoObstacle
 }
 
 // Status describes this node's replica of a group, if it has one.
