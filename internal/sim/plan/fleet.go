@@ -145,17 +145,7 @@ func (f *Fleet) Strike(node, number int) {
 	case scenario.Pause:
 		f.Pause(node, event.For)
 	case scenario.Partition:
-		f.during(node, event.For, func(count int) {
-			if event.From != scenario.FromCameras {
-				state.peers.add(count, event.OneWay)
-			}
-			if event.From != scenario.FromPeers {
-				state.cameras.add(count, event.OneWay)
-			}
-			if event.From == scenario.FromAll {
-				state.meter.add(count, event.OneWay)
-			}
-		})
+		f.Partition(node, event.From, event.OneWay, event.For)
 	case scenario.SlowDisk:
 		f.during(node, event.For, func(count int) { state.syncDelay += time.Duration(count) * event.Delay })
 	case scenario.Clock:
@@ -165,6 +155,22 @@ func (f *Fleet) Strike(node, number int) {
 		}
 		f.changed(node)
 	}
+}
+
+// Partition cuts a node off for a while. With oneWay it still hears the other side.
+func (f *Fleet) Partition(node int, from scenario.Side, oneWay bool, cutFor time.Duration) {
+	state := &f.nodes[node]
+	f.during(node, cutFor, func(count int) {
+		if from != scenario.FromCameras {
+			state.peers.add(count, oneWay)
+		}
+		if from != scenario.FromPeers {
+			state.cameras.add(count, oneWay)
+		}
+		if from == scenario.FromAll {
+			state.meter.add(count, oneWay)
+		}
+	})
 }
 
 // Kill ends a node's process. It starts again after downFor, unless that is 0 or another kill still lasts.

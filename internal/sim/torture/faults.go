@@ -24,10 +24,11 @@ type faultKind struct {
 }
 
 var faultKinds = []faultKind{
-	{"kill", kill(scenario.DiskKeep)},
-	{"empty_disk", kill(scenario.DiskEmpty)},
-	{"old_disk", oldDisk},
-	{"corrupt_disk", corruptDisk},
+	{"kill", nodeEvent(scenario.Event{Do: scenario.Kill, Disk: scenario.DiskKeep})},
+	{"empty_disk", loseDisk(emptyDisk)},
+	{"old_disk", loseDisk(oldDisk)},
+	{"corrupt_disk", loseDisk(corruptDisk)},
+	{"false_majority", falseMajority},
 	{"full_disk", fullDisk},
 	{"slow_disk", slowDisk},
 	{"pause", nodeEvent(scenario.Event{Do: scenario.Pause})},
@@ -87,7 +88,7 @@ func (t *Trial) drawStations(f *fault) []int {
 func nodeEvent(event scenario.Event) func(*Trial, *fault) bool {
 	return func(t *Trial, f *fault) bool {
 		event := event
-		event.At, event.For, event.Node = f.at, f.lasts, t.drawNode(f, event.Disk != scenario.DiskEmpty)
+		event.At, event.For, event.Node = f.at, f.lasts, t.drawNode(f, true)
 		t.add(event)
 		return true
 	}
@@ -111,49 +112,6 @@ func (t *Trial) onNodes(f *fault, orAll bool, do func(g *game, node int)) {
 		}
 		struck()
 	}
-}
-
-func (t *Trial) takeDisk() bool {
-	if t.spareDisks == 0 {
-		return false
-	}
-	t.spareDisks--
-	return true
-}
-
-func kill(disk scenario.Disk) func(*Trial, *fault) bool {
-	return func(t *Trial, f *fault) bool {
-		return (disk == scenario.DiskKeep || t.takeDisk()) && nodeEvent(scenario.Event{Do: scenario.Kill, Disk: disk})(t, f)
-	}
-}
-
-// oldDisk draws the copy's age too, since a disk that is only just out of date is the hardest to tell.
-func oldDisk(t *Trial, f *fault) bool {
-	if !t.takeDisk() {
-		return false
-	}
-	copied, lasts := max(f.at-t.dice.length(50*ms, 15*time.Second), 0), f.lasts
-	t.diskCopies = append(t.diskCopies, copied)
-	t.onNodes(f, false, func(g *game, node int) {
-		g.Fleet.Kill(node, lasts)
-		*g.Disk(node) = *g.disks[copied][node]
-		g.Fleet.LostDisk(node)
-	})
-	f.detail += fmt.Sprintf(", as it was at %.6f s", copied.Seconds())
-	return true
-}
-
-func corruptDisk(t *Trial, f *fault) bool {
-	if !t.takeDisk() {
-		return false
-	}
-	lasts := f.lasts
-	t.onNodes(f, false, func(g *game, node int) {
-		g.Fleet.Kill(node, lasts)
-		g.Disk(node).Corrupt(g.dice.Rand)
-		g.Fleet.LostDisk(node)
-	})
-	return true
 }
 
 func fullDisk(t *Trial, f *fault) bool {

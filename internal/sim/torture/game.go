@@ -99,10 +99,3 @@ func (g *game) play(t *Trial, records record.Store, log slog.Handler) (err error
 	_, err = g.Close()
 	return err
 }
-
-func (g *game) copyDisks(at time.Duration) {
-	g.disks[at] = nil
-	for node := range g.Plan.Nodes {
-		g.disks[at] = append(g.disks[at], g.Disk(node).Clone())
-	}
-}
