@@ -149,6 +149,7 @@ func (g *group) store(m *pb.Message) {
 		g.log.append(entries)
 		g.disk.index = min(g.disk.index, entries[0].GetIndex()-1)
 		g.save()
+		g.hurryFirstEntry(entries[0].GetIndex())
 	}
 	if m.Term != nil {
 		if m.GetTerm() != g.log.term || m.GetVote() != g.log.vote {

@@ -66,6 +66,24 @@ func (g *group) tickLeader() {
 	g.drain()
 }
 
+// hurryFirstEntry sends a term's first proposal right behind its empty entry. Raft would wait for that one's
+// acknowledgement, which costs a failover one more sync.
+func (g *group) hurryFirstEntry(index uint64) {
+	if opening := g.lead.inherited + 1; g.state == raft.StateLeader && index == opening+1 && g.log.commit < opening {
+		for _, voter := range g.voters() {
+			if voter != g.member {
+				g.deliver(g.appendAfter(opening, voter))
+			}
+		}
+	}
+}
+
+// appendAfter makes the message that offers a member all entries after an index, which the log must hold.
+func (g *group) appendAfter(index, to uint64) *pb.Message {
+	return &pb.Message{Type: pb.MsgApp.Enum(), From: new(g.member), To: new(to), Term: new(g.log.term),
+		Index: new(index), LogTerm: new(g.log.at(index).Term), Entries: g.log.after(index), Commit: new(g.log.commit)}
+}
+
 func (g *group) trailsWorld() bool { return g.log.last().before(positionOf(g.machine.Witnessed())) }
 
 // chaseLaggards asks how the live followers that are behind stand, and reports whether there are any.

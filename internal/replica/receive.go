@@ -85,14 +85,11 @@ func (g *group) refill(m *pb.Message) bool {
 	if match := g.progress(m.GetFrom()).Match; match == 0 || m.GetIndex() > match && m.GetRejectHint() >= match {
 		return false
 	}
-	reply := &pb.Message{From: new(g.member), To: m.From, Term: new(g.log.term)}
 	if from := min(m.GetRejectHint(), m.GetIndex()-1, g.log.applied); g.log.holds(from) {
-		reply.Type, reply.Entries, reply.Commit = pb.MsgApp.Enum(), g.log.after(from), new(g.log.commit)
-		reply.Index, reply.LogTerm = new(from), new(g.log.at(from).Term)
+		g.deliver(g.appendAfter(from, m.GetFrom()))
 	} else {
-		reply.Type, reply.Snapshot = pb.MsgSnap.Enum(), g.snapshot()
+		g.deliver(&pb.Message{Type: pb.MsgSnap.Enum(), From: new(g.member), To: m.From, Term: new(g.log.term), Snapshot: g.snapshot()})
 	}
-	g.deliver(reply)
 	return true
 }
 
