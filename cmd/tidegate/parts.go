@@ -9,6 +9,7 @@ import (
 
 func init() {
 	register("cameras", "Simulate", "Run the simulated cameras of a prepared run. Start their link first.", &partCommand{kind: process.Cameras})
+	register("relays", "Simulate", "Run the stations' relays of a prepared run.", &partCommand{kind: process.Relays})
 	register("link", "Simulate", "Run the link emulators of a prepared run.", &partCommand{kind: process.Link})
 }
 

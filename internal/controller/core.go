@@ -13,6 +13,7 @@ import (
 	"example.com/tidegate/internal/actor"
 	"example.com/tidegate/internal/directory"
 	"example.com/tidegate/internal/record"
+	"example.com/tidegate/internal/relay"
 	"example.com/tidegate/internal/replica"
 	"example.com/tidegate/internal/store"
 	"example.com/tidegate/internal/wire"
@@ -67,6 +68,7 @@ type Core struct {
 	stations stations
 	registry registry
 	guide    guide
+	relays   *relay.Hub
 	load     load
 	stats    Stats
 	outgoing []byte
@@ -85,6 +87,7 @@ func New(now time.Duration, network actor.Network, config Config) (*Core, error)
 	c := &Core{config: config, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler))}
 	c.SetFaults(now, config.Faults)
 	c.stations, c.guide = newStations(c), newGuide(c)
+	c.relays = relay.NewHub(config.Secret, c.send)
 	c.registry.init(c)
 	c.replicas = replica.New(replica.Config{
 		Node: replica.NodeID(config.ID), Random: config.Random, Log: c.log, Write: config.Write, Open: c.open, Close: c.close,
@@ -129,6 +132,7 @@ func (c *Core) Advance(now time.Duration) time.Duration {
 		c.stations.advance(now)
 		nextReplica = c.replicas.Advance(now)
 	}
+	c.relays.Flush()
 	return c.clock.driver(max(now, min(next, nextReplica, c.stations.next())))
 }
 
@@ -143,19 +147,33 @@ func (c *Core) receive(now time.Duration, from netip.AddrPort, datagram []byte) 
 	}
 	c.stats.Received++
 	c.load.received++
+	now = c.clock.local(now)
+	if header.Kind == wire.KindGathered {
+		err = c.relays.Unpack(from, header.Station, datagram, func(route wire.Route, held time.Duration, header wire.Header, report []byte) {
+			c.dispatch(now, route, held, header, report)
+		})
+	} else if err == nil {
+		c.dispatch(now, wire.Route{Addr: from}, 0, header, datagram)
+	}
 	if err != nil {
 		c.stats.Stray++
-		return
 	}
+}
+
+// dispatch takes a datagram that came by itself, or out of a bundle after a relay had held it.
+func (c *Core) dispatch(now time.Duration, from wire.Route, held time.Duration, header wire.Header, datagram []byte) {
 	if header.Kind == wire.KindReport {
 		c.guide.answer(from, header, datagram)
+		if header.Camera == 0 { // a meter or a relay only asks where the replicas are
+			return
+		}
 	}
 	hosted := c.stations.byID[header.Station]
 	if hosted == nil {
 		c.stats.Stray++
 		return
 	}
-	hosted.Receive(c.clock.local(now), wire.Route{Addr: from}, datagram)
+	hosted.ReceiveHeld(now, from, held, datagram)
 	hosted.touch()
 }
 

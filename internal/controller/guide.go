@@ -1,8 +1,6 @@
 package controller
 
 import (
-	"net/netip"
-
 	"example.com/tidegate/internal/directory"
 	"example.com/tidegate/internal/wire"
 )
@@ -22,23 +20,33 @@ func newGuide(core *Core) guide {
 func (g *guide) forget(station uint32) { delete(g.generations, station) }
 
 // answer sends the placement to a camera whose report names an older one.
-func (g *guide) answer(from netip.AddrPort, header wire.Header, datagram []byte) {
+func (g *guide) answer(from wire.Route, header wire.Header, datagram []byte) {
 	state := g.core.Directory()
 	station := state.Station(header.Station)
 	if station == nil || wire.PeekPlacement(datagram) >= station.Placed {
 		return
 	}
-	generation, ok := g.keys(station)[header.Camera]
+	key, ok := g.open(station, header.Camera, datagram)
 	if !ok {
-		return
-	}
-	key := g.core.config.Secret.CameraKey(header.Station, header.Camera, generation)
-	if g.report.Open(datagram, &key) != nil {
 		return
 	}
 	placement := wire.Placement{Boot: g.report.Boot, Version: station.Placed, Replicas: state.Controllers(station)}
 	g.datagram = placement.Append(g.datagram[:0], &key)
-	g.core.send(from, g.datagram)
+	g.core.relays.Send(header.Station, from, g.datagram)
+}
+
+// open reads a report, and returns the key that sealed it. Camera 0 is the station's meter or its relay.
+func (g *guide) open(station *directory.Station, camera uint32, datagram []byte) (wire.Key, bool) {
+	secret := &g.core.config.Secret
+	var key wire.Key
+	if generation, ok := g.keys(station)[camera]; ok {
+		key = secret.CameraKey(station.ID, camera, generation)
+	} else if camera != 0 {
+		return key, false
+	} else if key = secret.MeterKey(station.ID); g.report.Open(datagram, &key) != nil {
+		key = secret.RelayKey(station.ID)
+	}
+	return key, g.report.Open(datagram, &key) == nil
 }
 
 func (g *guide) keys(station *directory.Station) map[uint32]uint32 {

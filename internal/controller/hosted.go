@@ -34,7 +34,7 @@ func (h *hosted) Propose(data []byte) bool { return h.core.replicas.Propose(h.id
 
 func (h *hosted) Claim() { h.core.replicas.Claim(h.id) }
 
-func (h *hosted) Send(to wire.Route, datagram []byte) { h.core.send(to.Addr, datagram) }
+func (h *hosted) Send(to wire.Route, datagram []byte) { h.core.relays.Send(h.id, to, datagram) }
 
 func (h *hosted) Apply(now time.Duration, seq lease.Seq, data []byte) {
 	h.Station.Apply(now, seq, data)

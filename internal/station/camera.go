@@ -55,20 +55,23 @@ func (c *camera) silent(now time.Duration) bool { return c.Revoked || now-c.hear
 func (c *camera) reachable(now time.Duration) bool { return c.boot != 0 && !c.silent(now) }
 
 // takeReport takes an authentic report, which may still be a replay.
-func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, r *wire.Report) {
+func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, held time.Duration, r *wire.Report) {
 	if r.Boot != c.boot {
 		if !c.adopt(now, r) {
 			s.challenge(now, c, from, r.Boot)
 			return
 		}
 	} else if r.Clock <= c.latest {
+		if r.Clock == c.latest && from.Via.IsValid() { // it was sent both ways, and the relay works
+			c.route = from
+		}
 		return
 	}
 	delay := c.clock.at(now) - r.Clock
 	if delay <= 0 {
 		c.clock, delay = clockBound{r.Clock, now}, 0
 	}
-	s.estimator.ReportDelay(now, delay)
+	s.estimator.ReportDelay(now, max(delay-held, 0))
 	s.brake.news = true
 	s.watchService(now, c, from, r.Starved, now-delay)
 	c.latest, c.route, c.heard, c.newest = r.Clock, from, now, r.Newest

@@ -96,6 +96,11 @@ func New(config Config) *Station {
 
 // Receive takes a datagram from a camera or the meter. One that is not authentic changes nothing.
 func (s *Station) Receive(now time.Duration, from wire.Route, datagram []byte) {
+	s.ReceiveHeld(now, from, 0, datagram)
+}
+
+// ReceiveHeld is Receive for a datagram that a relay says it kept for a time. No lease depends on that word.
+func (s *Station) ReceiveHeld(now time.Duration, from wire.Route, held time.Duration, datagram []byte) {
 	header, err := wire.Peek(datagram)
 	switch {
 	case err != nil:
@@ -107,7 +112,7 @@ func (s *Station) Receive(now time.Duration, from wire.Route, datagram []byte) {
 		}
 	case header.Kind == wire.KindReport:
 		if c := s.byID[header.Camera]; c != nil && !c.Revoked && s.report.Open(datagram, &c.key) == nil {
-			s.takeReport(now, c, from, &s.report)
+			s.takeReport(now, c, from, held, &s.report)
 			return
 		}
 	}

@@ -32,6 +32,7 @@ type watch struct {
 
 // service is how a camera has been served.
 type service struct {
+	route         wire.Route    // of its newest report
 	contactSince  time.Duration // its reports have come without a gap, by one route, since
 	starved       bool          // says its newest report
 	unservedUntil time.Duration // it was starved although the leader had time to reach it
@@ -52,8 +53,8 @@ func (s *Station) watchService(now time.Duration, c *camera, from wire.Route, st
 	if !w.anyHeard {
 		w.anyHeard, w.firstHeard = true, now
 	}
-	if from != c.route || now-c.heard > silence/2 {
-		c.service.contactSince = now
+	if from != c.service.route || now-c.heard > silence/2 {
+		c.service.contactSince, c.service.route = now, from
 	}
 	c.service.starved, c.service.unservedUntil = starved, 0
 	if !starved || s.leading || !w.steady(now) || sent < max(w.steadySince, c.service.contactSince)+serveWithin {

@@ -39,7 +39,7 @@ type Config struct {
 
 	Secret      wire.Secret
 	IP          netip.Addr       // on which each camera opens its socket
-	Controllers []netip.AddrPort // the station's replicas at the start, as cameras reach them
+	Controllers []netip.AddrPort // the station's replicas at the start, as they advertise themselves
 	Relay       netip.AddrPort   // the station's relay, if it has one
 	Aliases     Aliases
 }

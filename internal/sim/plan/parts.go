@@ -92,18 +92,40 @@ func (p Parts) NewHost(network actor.Network, truth *world.Station) (Host, error
 		config.Peer = peer.NewFairShare(truth, p.Policy == Weighted)
 		return host.New(network, config)
 	}
-	config.Secret, config.IP, config.Aliases = p.Secret, p.Stations[i].LAN, map[netip.AddrPort]netip.AddrPort{}
-	for _, node := range p.Stations[i].Replicas {
-		config.Controllers = append(config.Controllers, p.inside(i, node))
-	}
-	for _, node := range p.Reach(i) {
-		config.Aliases[p.Nodes[node].Control] = p.inside(i, node)
-	}
+	config = p.lan(truth)
 	var err error
 	if config.Log, err = p.Machine.Cameras(ID(i)); err != nil {
 		return nil, err
 	}
 	return host.New(network, config)
+}
+
+// HasRelays tells whether stations have a relay. Nodes on site have no use for one.
+func (p *Plan) HasRelays() bool {
+	return p.Policy == Tidegate && !p.Scenario.Controllers.NoRelay && !p.Scenario.Controllers.OnSite
+}
+
+// NewRelay builds a station's relay.
+func (p Parts) NewRelay(network actor.Network, truth *world.Station) (Tallied[struct{}], error) {
+	return host.NewRelay(network, p.lan(truth))
+}
+
+// lan describes a station's LAN to its agents and its relay.
+func (p Parts) lan(truth *world.Station) host.Config {
+	i := truth.Index
+	config := host.Config{
+		Start: p.Origin, Station: truth, VideoPipe: p.videoPipe(i), Secret: p.Secret, IP: p.Stations[i].LAN, Aliases: host.Aliases{},
+	}
+	if p.HasRelays() { // on the port that the link uses for the meter only on site
+		config.Relay = netip.AddrPortFrom(config.IP, p.FirstPort+1)
+	}
+	for _, node := range p.Stations[i].Replicas {
+		config.Controllers = append(config.Controllers, p.Nodes[node].Control)
+	}
+	for _, node := range p.Reach(i) {
+		config.Aliases[p.Nodes[node].Control] = p.inside(i, node)
+	}
+	return config
 }
 
 // NewLink builds a station's uplink.

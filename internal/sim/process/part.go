@@ -27,6 +27,7 @@ const (
 	Controller Kind = "controller"
 	Cameras    Kind = "cameras"
 	Link       Kind = "link"
+	Relays     Kind = "relays"
 	Meter      Kind = "meter"
 )
 
@@ -89,10 +90,14 @@ func (f *Folder) RunPart(ctx context.Context, part Part, statusOut io.Writer) er
 		return err
 	}
 	parts := plan.Parts{Plan: f.Plan, Origin: origin, Machine: record.Machine{Store: f.records(), Name: part.Machine}, PipePrefix: f.Dir}
-	if part.Kind == Cameras {
+	switch part.Kind {
+	case Cameras:
 		return runStations(ctx, f, part.Kind, parts, truths, parts.NewHost, status)
+	case Relays:
+		return runStations(ctx, f, part.Kind, parts, truths, parts.NewRelay, status)
+	default:
+		return runStations(ctx, f, part.Kind, parts, truths, parts.NewLink, status)
 	}
-	return runStations(ctx, f, part.Kind, parts, truths, parts.NewLink, status)
 }
 
 func (f *Folder) truths(names []string) (truths []*world.Station, err error) {

@@ -23,6 +23,9 @@ func (m *machine) startParts() {
 		}
 		m.startPart(Link, number, arguments)
 		m.startPart(Cameras, number, arguments)
+		if p.HasRelays() {
+			m.startPart(Relays, number, arguments)
+		}
 		if p.Policy == plan.Tidegate {
 			m.startPart(Meter, number, append(meters, "--pipe", plan.MeterPipes(m.folder.Dir)))
 		}

@@ -99,6 +99,14 @@ func (w *World) addStation(index int) error {
 	if w.Plan.Policy != plan.Tidegate {
 		return nil
 	}
+	if w.Plan.HasRelays() {
+		relayProcess := w.Network.NewProcess()
+		relay, err := parts.NewRelay(relayProcess, truth)
+		if err != nil {
+			return err
+		}
+		w.runFromOrigin(relayProcess, relay)
+	}
 	meterProcess := w.Network.NewProcess()
 	built, err := meter.New(meterProcess, meter.Config{
 		Key: w.Plan.Secret.MeterKey(plan.ID(index)), Replicas: w.Plan.MeterTargets(index), Pipe: parts.MeterPipe(index),
