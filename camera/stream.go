@@ -106,6 +106,7 @@ func (c *Client) takeFeedback(now time.Duration, from netip.AddrPort, datagram [
 	for _, message := range feedback {
 		switch message.(type) {
 		case *rtcp.PictureLossIndication, *rtcp.FullIntraRequest:
+			c.stream.pacer.Abandon()
 			c.advice.requestKey(now)
 		}
 	}

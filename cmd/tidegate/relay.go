@@ -2,8 +2,8 @@ package main
 
 import (
 	"context"
-	"math/rand/v2"
 	"net/netip"
+	"time"
 
 	"example.com/tidegate/internal/actor"
 	"example.com/tidegate/internal/config"
@@ -31,7 +31,9 @@ func (c *relayCommand) Run(ctx context.Context) error {
 	}
 	defer loop.Close()
 	err = loop.Add(func(network actor.Network) (actor.Actor, error) {
-		return relay.New(network, relay.Config{Key: device.Key, Listen: c.Listen, Controllers: device.Controllers, Boot: rand.Uint64()})
+		return relay.New(network, relay.Config{
+			Key: device.Key, Listen: c.Listen, Controllers: device.Controllers, Run: uint64(time.Now().UnixMicro()),
+		})
 	})
 	if err != nil {
 		return err

@@ -149,9 +149,7 @@ func (c *Core) receive(now time.Duration, from netip.AddrPort, datagram []byte) 
 	c.load.received++
 	now = c.clock.local(now)
 	if header.Kind == wire.KindGathered {
-		err = c.relays.Unpack(from, header.Station, datagram, func(route wire.Route, held time.Duration, header wire.Header, report []byte) {
-			c.dispatch(now, route, held, header, report)
-		})
+		err = c.relays.Unpack(now, from, header.Station, datagram, c.dispatch)
 	} else if err == nil {
 		c.dispatch(now, wire.Route{Addr: from}, 0, header, datagram)
 	}

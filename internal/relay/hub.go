@@ -16,10 +16,15 @@ type Hub struct {
 	reader  wire.BundleReader
 }
 
+// forgetAfter is the silence after which a lower serial counts, as from a relay whose clock was set back.
+const forgetAfter = 3 * time.Second
+
 // trunk is the way to one station's relay.
 type trunk struct {
 	key    wire.Key
-	via    netip.AddrPort // where the bundle in writer is going
+	addr   netip.AddrPort // from which the bundle with the highest serial came, so that a replay cannot move it
+	serial uint64
+	heard  time.Duration
 	writer wire.BundleWriter
 }
 
@@ -30,8 +35,8 @@ func NewHub(secret wire.Secret, send func(to netip.AddrPort, datagram []byte)) *
 
 // Unpack delivers each of a station's reports in a bundle from its relay, with the time that the relay says it held
 // it. The reports are still to be authenticated. It returns an error for a bundle that is not the relay's.
-func (h *Hub) Unpack(from netip.AddrPort, station uint32, bundle []byte,
-	deliver func(route wire.Route, held time.Duration, header wire.Header, report []byte),
+func (h *Hub) Unpack(now time.Duration, from netip.AddrPort, station uint32, bundle []byte,
+	deliver func(now time.Duration, route wire.Route, held time.Duration, header wire.Header, report []byte),
 ) error {
 	t := h.trunks[station]
 	if t == nil {
@@ -40,10 +45,12 @@ func (h *Hub) Unpack(from netip.AddrPort, station uint32, bundle []byte,
 	if err := h.reader.Open(wire.KindGathered, bundle, &t.key); err != nil {
 		return err
 	}
-	h.trunks[station] = t
+	if !t.addr.IsValid() || h.reader.Serial > t.serial || now-t.heard > forgetAfter {
+		h.trunks[station], t.addr, t.serial, t.heard = t, from, h.reader.Serial, now
+	}
 	for item, ok := h.reader.Next(); ok; item, ok = h.reader.Next() {
 		if header, err := wire.Peek(item.Datagram); err == nil && header.Kind == wire.KindReport && header.Station == station {
-			deliver(wire.Route{Addr: item.Addr, Via: from}, item.Held, header, item.Datagram)
+			deliver(now, wire.Route{Addr: item.Addr, Relayed: true}, item.Held, header, item.Datagram)
 		}
 	}
 	return nil
@@ -51,26 +58,23 @@ func (h *Hub) Unpack(from netip.AddrPort, station uint32, bundle []byte,
 
 // Send sends a datagram to a camera of a station: at once, or in a bundle by the next Flush.
 func (h *Hub) Send(station uint32, to wire.Route, datagram []byte) {
-	if !to.Via.IsValid() {
+	if !to.Relayed {
 		h.send(to.Addr, datagram)
 		return
 	}
 	t := h.trunks[station] // Unpack made it, along with the route
 	if t.writer.Empty() {
 		h.pending = append(h.pending, t)
-	} else if t.via != to.Via {
-		h.send(t.via, t.writer.Seal(&t.key))
 	}
-	t.via = to.Via
 	for !t.writer.Add(wire.KindFanOut, &t.key, wire.Item{Addr: to.Addr, Datagram: datagram}) {
-		h.send(t.via, t.writer.Seal(&t.key))
+		h.send(t.addr, t.writer.Seal(&t.key))
 	}
 }
 
 // Flush sends the bundles that are not yet full.
 func (h *Hub) Flush() {
 	for _, t := range h.pending {
-		h.send(t.via, t.writer.Seal(&t.key))
+		h.send(t.addr, t.writer.Seal(&t.key))
 	}
 	h.pending = h.pending[:0]
 }

@@ -27,7 +27,8 @@ type Config struct {
 	Key         wire.Key // the station's relay key
 	Listen      netip.AddrPort
 	Controllers []netip.AddrPort // nodes of the cluster; any one that is up leads to the station's replicas
-	Boot        uint64           // differs at each start
+	// Run is the time of this start in microseconds, or anything else that rises faster than bundles are sent.
+	Run uint64
 }
 
 // Relay is the actor.
@@ -50,7 +51,8 @@ type gathered struct {
 
 // New opens the relay's socket.
 func New(network actor.Network, config Config) (*Relay, error) {
-	r := &Relay{key: config.Key, finder: locate.NewFinder(config.Key, config.Boot, config.Controllers)}
+	r := &Relay{key: config.Key, finder: locate.NewFinder(config.Key, config.Run, config.Controllers)}
+	r.writer.Serial = config.Run
 	var err error
 	if r.socket, err = network.Listen(config.Listen, r.receive); err != nil {
 		return nil, fmt.Errorf("relay: %w", err)

@@ -62,7 +62,7 @@ func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, held
 			return
 		}
 	} else if r.Clock <= c.latest {
-		if r.Clock == c.latest && from.Via.IsValid() { // it was sent both ways, and the relay works
+		if r.Clock == c.latest && from.Relayed { // it was sent both ways, and the relay works
 			c.route = from
 		}
 		return

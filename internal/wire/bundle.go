@@ -22,6 +22,9 @@ type Item struct {
 // BundleWriter packs items into datagrams between a station's relay and a controller. An item leaves out the bytes
 // at its end that it shares with the one before it, which is half of a grant.
 type BundleWriter struct {
+	// Serial numbers the next bundle. A relay's rise across its restarts, which tells its bundles from replays.
+	Serial uint64
+
 	bundle   []byte
 	previous []byte
 }
@@ -32,7 +35,8 @@ func (w *BundleWriter) Empty() bool { return len(w.bundle) == 0 }
 // Add adds an item to a bundle of kind KindGathered or KindFanOut, unless it is too full.
 func (w *BundleWriter) Add(kind Kind, key *Key, item Item) (added bool) {
 	if w.Empty() {
-		w.bundle, w.previous = key.begin(w.bundle, kind), w.previous[:0]
+		w.bundle, w.previous = appendUint(key.begin(w.bundle, kind), w.Serial), w.previous[:0]
+		w.Serial++
 	}
 	own := len(item.Datagram)
 	for theirs := len(w.previous); own > 0 && theirs > 0 && item.Datagram[own-1] == w.previous[theirs-1]; theirs-- {
@@ -57,6 +61,8 @@ func (w *BundleWriter) Seal(key *Key) []byte {
 
 // BundleReader unpacks bundles.
 type BundleReader struct {
+	Serial uint64 // of the open bundle
+
 	body reader
 	// The latest item ends where room does, so what the next one shares with it is already in place.
 	room   [MaxItem]byte
@@ -66,7 +72,7 @@ type BundleReader struct {
 // Open authenticates a bundle of the given kind. The datagram must stay unchanged while Next is used.
 func (r *BundleReader) Open(kind Kind, datagram []byte, key *Key) (err error) {
 	r.body, err = key.open(datagram, kind)
-	r.length = 0
+	r.Serial, r.length = r.body.uint64(), 0
 	return err
 }
 

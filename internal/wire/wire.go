@@ -46,10 +46,10 @@ var (
 	ErrForged    = errors.New("datagram was not sealed with this key")
 )
 
-// Route is how a camera is reached: at Addr, through the relay at Via if that is set.
+// Route is how a camera is reached: at Addr, directly or from its station's relay.
 type Route struct {
-	Addr netip.AddrPort
-	Via  netip.AddrPort
+	Addr    netip.AddrPort
+	Relayed bool
 }
 
 // Header says which key opens a datagram. Camera is 0 for a station's meter and relay.

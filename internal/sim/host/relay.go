@@ -17,7 +17,6 @@ type Relay struct {
 	config  Config
 	alive   *relay.Relay
 	receive actor.Receiver
-	lives   uint64
 }
 
 // NewRelay opens the relay's port, at config.Relay.
@@ -69,9 +68,9 @@ func (r *Relay) follow(now time.Duration) (next time.Duration) {
 	if killed {
 		r.alive = nil
 	} else if r.alive == nil {
-		r.lives++
 		key := r.config.Secret.RelayKey(uint32(r.config.Station.Index + 1))
-		r.alive, _ = relay.New(r, relay.Config{Key: key, Controllers: r.config.Controllers, Boot: r.lives}) // Listen cannot fail
+		settings := relay.Config{Key: key, Controllers: r.config.Controllers, Run: uint64(now.Microseconds())}
+		r.alive, _ = relay.New(r, settings) // its Listen cannot fail
 	}
 	return next
 }
