@@ -2,7 +2,6 @@ package station
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
 
@@ -11,19 +10,32 @@ import (
 )
 
 const (
-	// longestPause and turn rotate the pauses, so that no camera stays dark.
-	longestPause = 6 * time.Second
-	turn         = time.Second
-	// stickiness keeps a paused camera paused unless another is clearly worth less.
-	stickiness = 0.9
+	// Every camera has a turn in each round, during which it is not paused, so that none stays dark. A turn is long
+	// enough for a key frame at the floor and a few frames after it. Turns follow the ledger's clock, so they carry on
+	// through a failover.
+	pauseRound = 7 * time.Second
+	pauseTurn  = 600 * time.Millisecond
+	// turnStagger is the golden section of a round, which spreads any run of slots evenly over it.
+	turnStagger = pauseRound * 618_034 / 1_000_000
+
+	// pauseStickiness keeps a paused camera paused unless another is clearly worth less: each swap wastes frames.
+	pauseStickiness = 0.8
 )
 
-// pause is a camera's place in the rotation of pauses.
+// standing is a camera's claim to keep sending. Any higher one comes before any worth.
+type standing uint8
+
+const (
+	ordinary standing = iota
+	onItsTurn
+	inIncident
+)
+
+// pause is a camera's place in the order of pausing.
 type pause struct {
-	paused    bool
-	since     time.Duration
-	turnUntil time.Duration
-	worth     float64
+	paused   bool
+	standing standing
+	worth    float64
 }
 
 // choosePauses picks the cameras that must stop for the floors of the rest to fit. One always keeps sending.
@@ -35,37 +47,31 @@ func (s *Station) choosePauses(now time.Duration, advice capacity.Advice) {
 	}
 	var candidates []*camera
 	for _, c := range s.cameras {
-		if count <= 0 || !c.reachable(now) {
-			c.pause.paused = false
-			continue
+		if count > 0 && c.reachable(now) {
+			s.rankForPause(s.clock.Read(now), c)
+			candidates = append(candidates, c)
 		}
-		c.pause.worth = c.worthAtFloor(now)
-		candidates = append(candidates, c)
+		c.pause.paused = false
 	}
 	slices.SortFunc(candidates, func(a, b *camera) int {
-		return cmp.Or(cmp.Compare(a.pause.worth, b.pause.worth), a.slot-b.slot)
+		return cmp.Or(cmp.Compare(a.pause.standing, b.pause.standing), cmp.Compare(a.pause.worth, b.pause.worth), a.slot-b.slot)
 	})
 	for rank, c := range candidates {
-		paused := rank < min(count, len(candidates)-1)
-		if paused && !c.pause.paused {
-			c.pause.since = now
-		}
-		c.pause.paused = paused
+		c.pause.paused = rank < min(count, len(candidates)-1)
 	}
 }
 
-func (c *camera) worthAtFloor(now time.Duration) float64 {
-	if c.pause.paused && now-c.pause.since > longestPause {
-		c.pause.turnUntil = now + turn
-	}
-	switch worth := c.Weight * new(c.bid.learner.Curve()).At(lease.Floor); {
-	case c.bid.incident:
-		return math.Inf(1)
-	case now < c.pause.turnUntil:
-		return math.MaxFloat64
-	case c.pause.paused:
-		return worth * stickiness
+func (s *Station) rankForPause(ledgerTime time.Duration, c *camera) {
+	switch {
+	case s.ledger.Accounts[c.slot].Incident.Active(ledgerTime), s.leading && c.bid.incident:
+		c.pause.standing = inIncident
+	case (ledgerTime+time.Duration(c.slot)*turnStagger)%pauseRound < pauseTurn:
+		c.pause.standing = onItsTurn
 	default:
-		return worth
+		c.pause.standing = ordinary
+	}
+	c.pause.worth = c.Weight * max(new(c.bid.learner.Curve()).At(lease.Floor), 0)
+	if c.pause.paused {
+		c.pause.worth *= pauseStickiness
 	}
 }
