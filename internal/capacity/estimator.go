@@ -23,7 +23,6 @@ type Advice struct {
 	Estimate    lease.Rate    // for the ledger: all holdings must fit it for any to be raised
 	Fill        lease.Rate    // what the top rungs should sum to; at most Estimate
 	Limit       lease.Rate    // the brake; 0 for none
-	Urgent      bool          // Limit should be sent at once, not with the next grant
 	Pause       bool          // the evidence is strong enough to pause cameras down to Limit
 	MeterSilent bool          // the advice rests on cameras' reports alone
 	Queue       time.Duration // the wait in the uplink's queue
@@ -32,11 +31,9 @@ type Advice struct {
 
 const (
 	// meterPatience is how long a meter may be silent before cameras' reports stand in for it.
-	meterPatience = 400 * time.Millisecond
+	meterPatience = 250 * time.Millisecond
 	// slack is how far the ledger's estimate stands above the fill, so that bits can move between cameras at once.
 	slack = 0.05
-	// urgentCut is the least cut below the grants that cannot wait for the next ones.
-	urgentCut = 0.03
 	// pausePatience is how long the floors must swamp the link before any camera is paused.
 	pausePatience = 80 * time.Millisecond
 )
@@ -48,6 +45,7 @@ type Estimator struct {
 	heard   time.Duration
 	metered bool // a report has come
 
+	runs     runs
 	usage    usage
 	fallback fallback
 
@@ -63,14 +61,14 @@ func New() *Estimator { return &Estimator{usage: usage{share: 1}} }
 // Call Advise afterwards, since the advice may have become urgent.
 func (e *Estimator) Meter(now time.Duration, body []byte) {
 	report, ok := parseReport(body)
-	if !ok || e.metered && !report.after(&e.report) {
+	if !ok || !e.runs.admit(report, e.silent(now)) {
 		return
 	}
 	e.report, e.heard, e.metered = report, now, true
 	if !e.pausing {
 		e.usage.observe(now, float64(report.Sent), min(float64(e.load.Allowed), e.allowance(report.Want)), e.load)
 	}
-	e.fallback.metered(now, e.allowance(report.Capacity), report.Queue)
+	e.fallback.yield(e.allowance(report.Capacity), report.Queue)
 
 	short := e.allowance(report.Capacity) < float64(e.load.Floors)
 	swamped := short && report.Swamped
@@ -83,17 +81,30 @@ func (e *Estimator) Meter(now time.Duration, body []byte) {
 
 // ReportDelay takes how much longer a camera's report took than the quickest of its recent ones. That stands in for
 // a silent meter, where reports cross the uplink.
-func (e *Estimator) ReportDelay(now, aboveMin time.Duration) { e.fallback.sample(now, aboveMin) }
+func (e *Estimator) ReportDelay(now, aboveMin time.Duration) {
+	delay, ended := e.fallback.sample(now, aboveMin)
+	switch {
+	case !ended || e.load.Allowed == 0:
+	case e.silent(now):
+		_, want := e.fallback.advise()
+		e.fallback.track(now, delay, max(min(float64(e.load.Allowed), want), float64(e.load.Floors)))
+	default:
+		e.fallback.watch(delay)
+	}
+}
 
 // Offer states the load. Every replica calls it when it applies an entry, and before the first.
 func (e *Estimator) Offer(_ time.Duration, load Load) { e.load = load }
 
 // Follow tells a follower's estimator what the leader decided, with each entry that it applies.
-func (e *Estimator) Follow(now time.Duration, _, fill lease.Rate) {
-	if e.silent(now) {
+func (e *Estimator) Follow(_ time.Duration, _, fill lease.Rate) {
+	if !e.metered && e.fallback.tracker == nil {
 		e.fallback.capacity = float64(fill)
 	}
 }
+
+// Allowed is what the last Offer said.
+func (e *Estimator) Allowed() lease.Rate { return e.load.Allowed }
 
 func (e *Estimator) silent(now time.Duration) bool { return !e.metered || now-e.heard > meterPatience }
 
@@ -105,10 +116,11 @@ func (e *Estimator) Advise(now time.Duration) Advice {
 	advice := Advice{MeterSilent: e.silent(now)}
 	var capacity, want float64
 	if advice.MeterSilent {
-		capacity, want, advice.Queue = e.fallback.advise(now, e.load)
+		capacity, want = e.fallback.advise()
+		advice.Queue = e.fallback.report.Queue
 	} else {
 		capacity, want = e.allowance(e.report.Capacity), e.allowance(e.report.Want)
-		advice.Queue, advice.Delivered, advice.Pause = e.report.Queue, e.report.Delivered, e.pausing
+		advice.Queue, advice.Delivered, advice.Pause = e.report.Queue, e.report.Delivered, e.pausing && want < float64(e.load.Floors)
 	}
 	// Draining is left to the brake, which is free to release. A lowered grant would have to be raised again.
 	fill := max(capacity, min(want, float64(e.load.Wanted)))
@@ -122,7 +134,6 @@ func (e *Estimator) Advise(now time.Duration) Advice {
 	}
 	if limit < max(advice.Fill, e.load.Allowed) {
 		advice.Limit = limit
-		advice.Urgent = float64(limit) < (1-urgentCut)*float64(e.load.Allowed)
 	}
 	return advice
 }

@@ -1,71 +1,106 @@
 package capacity
 
-import "time"
-
-const (
-	// The fallback decides once a round, when it has enough samples.
-	fallbackRound   = 50 * time.Millisecond
-	fallbackSamples = 3
-	// fallbackHold is how long a cut takes to show in cameras' reports.
-	fallbackHold = 300 * time.Millisecond
+import (
+	"time"
 )
 
-// fallback steers by the delay of cameras' reports while the meter is silent. It knows no arrival rate, so it cuts by
-// how fast the delay grows, and otherwise creeps up.
+const (
+	// fallbackRound is the least time over which the delays of cameras' reports are averaged.
+	fallbackRound = 20 * time.Millisecond
+	// fallbackLag is a guess at how long an allowance takes to show in those delays, queue aside.
+	fallbackLag = 40 * time.Millisecond
+	// uplinkDelay is a delay that reports on a station's LAN hardly ever have.
+	uplinkDelay = 1500 * time.Microsecond
+)
+
+// fallback stands in for a silent meter. It makes up readings for a Tracker of its own: cameras' reports wait in the
+// same queue as the video, and what arrives is what cameras were allowed, stretched as that wait grows.
+// Its rates are allowances.
 type fallback struct {
-	capacity float64 // as an allowance; 0 until known
-	queue    float64
-	calm     float64 // the usual delay when no queue stands
-	// crosses says that reports have shown delay, so they cross the uplink. On site they do not, and say nothing.
-	crosses bool
-	known   bool // a meter has told the capacity
+	tracker *Tracker // nil while the meter reports
+	report  Report
 
-	sum, count    float64
-	roundFrom     time.Duration
-	delay         float64 // the mean of the last round
-	rise          float64 // of the delay, in seconds a second
-	fresh         bool    // a round has ended since the last decision
-	decided, quit time.Duration
+	capacity   float64       // as last known from elsewhere; 0 if never
+	metered    bool          // from a meter
+	meterQueue time.Duration // as last reported
+	base       time.Duration // the delay of reports when no queue stands
+	slowRounds float64       // their share; on site there are none, since reports do not cross the uplink
+
+	sum       time.Duration
+	count     int
+	roundFrom time.Duration
+	sentUntil time.Duration // the time of the last round, less its delay
+	allowed   [32]allowance // by round
+	rounds    int
 }
 
-func (f *fallback) metered(now time.Duration, capacity float64, queue time.Duration) {
-	f.capacity, f.known, f.queue, f.decided, f.quit = 0.97*capacity, true, 0, now, now
-	if f.fresh {
-		f.calm += (max(f.delay-queue.Seconds(), 0) - f.calm) / 32
-		f.fresh = false
+type allowance struct {
+	from time.Duration
+	rate float64
+}
+
+// yield takes the meter's word, and stands down.
+func (f *fallback) yield(capacity float64, queue time.Duration) {
+	f.tracker, f.capacity, f.metered, f.meterQueue = nil, capacity, true, queue
+}
+
+// sample takes a report's delay, and returns the mean if that ends a round.
+func (f *fallback) sample(now, aboveMin time.Duration) (mean time.Duration, ended bool) {
+	f.sum += min(max(aboveMin, 0), time.Second)
+	if f.count++; now-f.roundFrom < fallbackRound {
+		return 0, false
+	}
+	mean = f.sum / time.Duration(f.count)
+	f.sum, f.count, f.roundFrom = 0, 0, now
+	f.slowRounds *= 0.998
+	if mean > uplinkDelay {
+		f.slowRounds += 0.002
+	}
+	return mean, true
+}
+
+// watch learns from a round while the meter reports.
+func (f *fallback) watch(delay time.Duration) { f.base += (delay - f.meterQueue - f.base) / 8 }
+
+// track steers by a round while the meter is silent.
+func (f *fallback) track(now, delay time.Duration, allowed float64) {
+	if f.tracker == nil {
+		f.tracker, f.sentUntil, f.rounds = NewTracker(0), now-delay, 0
+		if f.metered {
+			f.tracker.inherit(f.capacity, f.base)
+		}
+		f.report = Report{Capacity: toRate(f.capacity), Want: toRate(f.capacity)}
+	}
+	f.allowed[f.rounds%len(f.allowed)] = allowance{now, allowed}
+	f.rounds++
+	sentAt := now - delay
+	bytes := f.allowedAt(sentAt-fallbackLag) * (sentAt - f.sentUntil).Seconds() * 1000 / 8
+	f.sentUntil = sentAt
+	if report, _ := f.tracker.Read(now, Reading{Packets: 1, Bytes: int(bytes), Last: now, Delay: delay}); report.Want > 0 {
+		f.report = report
 	}
 }
 
-func (f *fallback) sample(now, aboveMin time.Duration) {
-	f.sum += min(max(aboveMin, 0), time.Second).Seconds()
-	f.count++
-	if span := now - f.roundFrom; span >= fallbackRound && f.count >= fallbackSamples {
-		delay := f.sum / f.count
-		f.rise, f.delay = (delay-f.delay)/span.Seconds(), delay
-		f.crosses = f.crosses || delay > 0.002
-		f.sum, f.count, f.roundFrom, f.fresh = 0, 0, now, true
+func (f *fallback) allowedAt(t time.Duration) (rate float64) {
+	for round := f.rounds - 1; round >= max(f.rounds-len(f.allowed), 0); round-- {
+		a := f.allowed[round%len(f.allowed)]
+		if rate = a.rate; a.from <= t {
+			break
+		}
 	}
+	return rate
 }
 
-func (f *fallback) advise(now time.Duration, load Load) (capacity, want float64, queue time.Duration) {
-	if f.capacity == 0 {
-		f.capacity, f.decided, f.quit = float64(load.Max)/4, now, now
+// advise returns the capacity and the rate to send at. Reports that show no delay cannot show a full link, so they
+// never justify more than a meter found.
+func (f *fallback) advise() (capacity, want float64) {
+	capacity, want = f.capacity, f.capacity
+	if f.tracker != nil {
+		capacity, want = float64(f.report.Capacity), float64(f.report.Want)
 	}
-	if f.fresh {
-		f.decide(now, load)
+	if f.metered && f.slowRounds < 0.005 {
+		const margin = 0.99
+		return min(capacity, margin*f.capacity), min(want, margin*f.capacity)
 	}
-	f.capacity = min(max(f.capacity, float64(load.Floors)), float64(load.Max))
-	return f.capacity, f.capacity * (1 - min(f.queue/(2*drainTime), deepestDrain)), time.Duration(f.queue * float64(time.Second))
-}
-
-func (f *fallback) decide(now time.Duration, load Load) {
-	elapsed := min((now - f.decided).Seconds(), 0.5)
-	f.fresh, f.decided = false, now
-	f.queue = max(f.delay-2*f.calm-leastTarget, 0)
-	switch {
-	case f.queue > 0 && f.rise > 0 && now-f.quit > fallbackHold:
-		f.capacity, f.quit = f.capacity*(1-min(0.02+f.rise, 0.5)), now
-	case f.queue == 0 && (f.crosses || !f.known) && float64(load.Allowed) > 0.9*f.capacity && float64(load.Wanted) > f.capacity:
-		f.capacity *= 1 + elapsed*min(0.1*(now-f.quit).Seconds(), 0.5)
-	}
+	return capacity, want
 }

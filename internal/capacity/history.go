@@ -22,6 +22,10 @@ const (
 	jitterSpan = 0.020
 	// shortestWindow keeps a chance burst from passing for a rate.
 	shortestWindow = 0.003
+	// leastShare bounds what is put down to others' traffic, in case the spacing comes from a faster hop.
+	leastShare = 0.35
+	// swingSpan is about the time that steering takes to answer a change.
+	swingSpan = 0.250
 	// leastError is the share by which any measured rate may be off.
 	leastError = 0.002
 )
@@ -40,6 +44,8 @@ type history struct {
 	count  int
 	// noise is about the range of the path's jitter. Bursts of a few large senders and a restless link add to it.
 	noise float64
+	// swing is how far the delay usually moves in swingSpan. It is a median, so rare drops do not count.
+	swing float64
 }
 
 // window is what happened over the latest readings.
@@ -76,6 +82,7 @@ func (h *history) add(r Reading) {
 	h.count++
 	*h.back(0) = p
 	h.measureNoise()
+	h.measureSwing()
 }
 
 // measureNoise looks at how the delay bends, which a queue that fills or drains steadily does not. Single large bends
@@ -86,11 +93,30 @@ func (h *history) measureNoise() {
 		return
 	}
 	const rangePerBend, memory = 2.1, 300 // the first is right for uniform jitter
-	bend := rangePerBend * math.Abs(h.back(0).delay-2*h.back(n).delay+h.back(2*n).delay)
+	bend := rangePerBend * h.bend(n)
 	if h.count > memory/4 {
 		bend = min(bend, 3*h.noise+0.001)
 	}
 	h.noise += (bend - h.noise) / float64(min(h.count-2*n, memory))
+}
+
+// bend is how far the latest delay is from the line through those n and 2n readings ago.
+func (h *history) bend(n int) float64 {
+	return math.Abs(h.back(0).delay - 2*h.back(n).delay + h.back(2*n).delay)
+}
+
+func (h *history) measureSwing() {
+	n := h.readingsIn(swingSpan)
+	if n == 0 || 2*n > h.depth() {
+		return
+	}
+	const pace = 0.5 // the share by which the swing may change in a second
+	step := 1 + pace*min(h.back(0).at-h.back(1).at, swingSpan)
+	if h.bend(n)/2 > h.swing {
+		h.swing = max(h.swing, 0.0005) * step
+	} else {
+		h.swing /= step
+	}
 }
 
 // readingsIn is the fewest readings that cover a span, or all of them.
@@ -125,7 +151,10 @@ func (h *history) last(n int) window {
 }
 
 // measure is a rate, and the bounds that jitter leaves on it.
-type measure struct{ rate, low, high float64 }
+type measure struct {
+	rate, low, high float64
+	window          window
+}
 
 // steadiest measures a rate over the longest window, of at most limit readings, that agrees with every shorter one.
 // That is long and exact while the rate holds still, and short as soon as it moves by more than jitter can explain.
@@ -135,19 +164,32 @@ func (h *history) steadiest(limit int, rateOf func(window) float64) measure {
 	for n := 1; n <= limit; n = max(n+1, n*3/2) {
 		w := h.last(n)
 		rate := rateOf(w)
-		if rate == 0 || w.span < shortestWindow && n < limit {
+		if rate <= 0 || w.span < shortestWindow && n < limit {
 			continue
 		}
-		doubt := 1.3*h.noise/max(w.span, jitterSpan) + leastError
+		doubt := 1.3*h.noise/max(w.span, jitterSpan)/w.share() + leastError
 		low, high := max(m.low, rate*(1-doubt)), min(m.high, rate*(1+doubt))
 		if low > high {
 			break
 		}
-		m = measure{min(max(rate, low), high), low, high}
+		m = measure{min(max(rate, low), high), low, high, w}
 	}
 	return m
 }
 
-func arrivalRate(w window) float64 { return w.arrived }
+// share is the part of the wire's speed that arrives, within reason.
+func (w window) share() float64 {
+	if w.speed <= w.arrived {
+		return 1
+	}
+	return max(w.arrived/w.speed, leastShare)
+}
+
+// left is what others' traffic leaves of the link, if a queue stood. That is not what arrived: a queue that grows
+// delays the others too, so sending more wins a greater share.
+func (w window) left() float64 {
+	wire := w.arrived / w.share()
+	return max(wire-(wire-w.arrived)/max(1-w.rise/w.span, 0.5), w.arrived/2)
+}
 
 func linkSpeed(w window) float64 { return w.speed }

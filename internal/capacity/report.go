@@ -2,6 +2,7 @@ package capacity
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"example.com/tidegate/internal/lease"
@@ -51,7 +52,24 @@ func parseReport(in []byte) (Report, bool) {
 	return r, r.Queue >= 0 && min(r.Capacity, r.Want, r.Sent, r.Delivered) >= 0
 }
 
-// after reports whether r was made after other.
-func (r *Report) after(other *Report) bool {
-	return r.Run > other.Run || r.Run == other.Run && r.At > other.At
+// runs tells fresh reports from late and replayed ones, by the newest of each of the meter's latest runs.
+type runs struct {
+	newest  [8]Report
+	current int // the run that is being listened to
+	next    int // the place to reuse
+}
+
+// admit reports whether to act on r. A run with a lower number is heard only in a silence: its clock was set back.
+func (rs *runs) admit(r Report, silence bool) bool {
+	if r.Run < rs.newest[rs.current].Run && !silence {
+		return false
+	}
+	i := slices.IndexFunc(rs.newest[:], func(seen Report) bool { return seen.Run == r.Run })
+	if i < 0 {
+		i, rs.next = rs.next, (rs.next+1)%len(rs.newest)
+	} else if r.At <= rs.newest[i].At {
+		return false
+	}
+	rs.newest[i], rs.current = r, i
+	return true
 }

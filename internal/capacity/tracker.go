@@ -15,6 +15,8 @@ const (
 	deepestDrain = 0.25
 	// leastTarget is the queue that keeps a quiet link busy.
 	leastTarget = 0.003
+	// mostTarget bounds the queue that is kept for a restless link.
+	mostTarget = 0.040
 	// leastReadings is how many it takes to say anything.
 	leastReadings = 8
 	// longestWindow is the most readings over which a rate is averaged.
@@ -39,6 +41,8 @@ type Tracker struct {
 
 	belief
 	speed      measure // of the wire, from the packets' spacing; its rate is 0 if unknown
+	plan       float64 // the capacity, smoothed
+	buffer     float64 // the queue at which packets were last dropped
 	arriving   float64
 	proven     float64 // the most that has arrived, fading
 	emptySince float64 // when a queue last stood
@@ -64,7 +68,13 @@ type scare struct {
 
 // NewTracker returns a tracker for one run of a meter.
 func NewTracker(run uint64) *Tracker {
-	return &Tracker{told: Report{Run: run}, base: math.Inf(1), sounder: sounder{provenBase: math.Inf(1)}}
+	return &Tracker{told: Report{Run: run}, base: math.Inf(1), buffer: math.Inf(1), sounder: sounder{rest: shortestRest, provenBase: math.Inf(1)}}
+}
+
+// inherit starts from what another tracker found.
+func (t *Tracker) inherit(capacity float64, base time.Duration) {
+	t.capacity, t.plan, t.proven, t.base = capacity, capacity, capacity, base.Seconds()
+	t.sounder.believed = t.belief
 }
 
 // Interrupt notes that the link was not watched for a while.
@@ -76,6 +86,9 @@ func (t *Tracker) Interrupt() {
 // Read takes the reading that ends at now, and returns a report if one is due.
 func (t *Tracker) Read(now time.Duration, r Reading) (Report, bool) {
 	t.now = now.Seconds()
+	if t.history.count == 0 {
+		t.emptySince, t.sounder.ended, t.sounder.confirmed = t.now, t.now, t.now
+	}
 	if r.Packets > 0 {
 		t.history.add(r)
 	}
@@ -120,7 +133,11 @@ func (t *Tracker) update() {
 		t.emptySince = t.now
 	}
 	t.forgetScare(lately)
+	if t.queued > 0 && t.overflowing(lately) {
+		t.buffer = max(t.queue, t.margin())
+	}
 	t.sound()
+	t.replan(h.last(1).span)
 }
 
 // measureQueue smooths the delay as much as jitter requires, but never to further than jitter from the latest.
@@ -130,9 +147,9 @@ func (t *Tracker) measureQueue(lately window) {
 	delay := min(max(h.over(min(12*h.noise, 0.150)).delay, latest-reach), latest+reach)
 	t.base = min(t.base, delay+0.25*h.noise)
 	t.queue = max(delay-t.base, 0)
-	threshold := t.target() / 3
+	threshold := t.margin() / 3
 	if t.queued == 0 && lately.sent() < 0.9*t.capacity {
-		threshold = 1.5 * t.target() // a queue is unlikely, and taking one for real would cost much
+		threshold = 1.5 * t.margin() // a queue is unlikely, and taking one for real would cost much
 	}
 	if t.queue > threshold {
 		t.queued++
@@ -159,20 +176,39 @@ func (t *Tracker) forgetScare(lately window) {
 // overflowing reports whether more is lost than chance explains.
 func (t *Tracker) overflowing(w window) bool { return w.lost > (0.01+2.5*t.randomLoss)*w.arrived }
 
-// target is the queue to keep standing: enough to be told from jitter.
-func (t *Tracker) target() float64 { return leastTarget + 0.8*t.history.noise }
+// margin is a queue that can be told from jitter.
+func (t *Tracker) margin() float64 { return leastTarget + 0.8*t.history.noise }
+
+// restlessness is how far the queue swings by itself, beyond jitter: from a capacity that flickers, or few cameras.
+func (t *Tracker) restlessness() float64 { return max(t.history.swing-0.25*t.history.noise-0.0005, 0) }
+
+// target is the queue to keep standing. On a restless link it is long, since a queue that absorbs the swings costs
+// less than cameras that chase them.
+func (t *Tracker) target() float64 {
+	return min(t.margin()+min(3*t.restlessness(), mostTarget), max(t.buffer/3, leastTarget))
+}
+
+// play is the share by which the capacity may stray from the plan before the plan must follow at once.
+func (t *Tracker) play() float64 { return min(4*(t.target()-leastTarget), 0.2) }
+
+// replan smooths the capacity.
+func (t *Tracker) replan(elapsed float64) {
+	play := t.play()
+	t.plan += (t.capacity - t.plan) * min(elapsed/(0.05+6*play), 1)
+	t.plan = min(max(t.plan, t.capacity*(1-play)), t.capacity*(1+play))
+}
 
 // followArrivals takes the capacity from what arrives while a queue stands.
 func (t *Tracker) followArrivals() {
-	arrived := t.history.steadiest(min(t.queued, longestWindow), arrivalRate)
-	if t.capacity < arrived.low || t.capacity > arrived.high {
-		t.capacity = arrived.rate
-	} else {
+	arrived := t.history.steadiest(min(t.queued, longestWindow), window.left)
+	gain := 1.0
+	if t.capacity >= arrived.low && t.capacity <= arrived.high {
 		// The estimate is within jitter of the measure, so it moves only as fast as the measure is sure.
-		t.capacity += (arrived.rate - t.capacity) * min(0.002*arrived.rate/(arrived.high-arrived.low+1), 0.3)
+		gain = min(0.002*arrived.rate/(arrived.high-arrived.low+1), 0.3)
 	}
-	if t.speed.rate > 0 {
-		t.hidden = t.speed.rate - t.capacity
+	t.capacity += (arrived.rate - t.capacity) * gain
+	if w := arrived.window; t.speed.rate > 0 && w.speed > 0 {
+		t.hidden += (w.speed - w.left() - t.hidden) * gain
 	}
 }
 
@@ -194,11 +230,12 @@ func (t *Tracker) raiseTo(arrived float64) {
 
 // want is the rate that steers the queue to its target.
 func (t *Tracker) want() float64 {
-	steer := max((t.target()-t.queue)/drainTime, -deepestDrain)
+	steer := max((t.target()-t.queue)/(drainTime+12*(t.target()-leastTarget)), -deepestDrain)
+	steer = max(min(steer, (2*t.target()-t.queue)/drainTime), -deepestDrain)
 	if t.sounder.active {
 		return t.capacity * (1 + min(steer, -t.sounder.cut))
 	}
-	want := t.capacity * (1 + steer)
+	want := t.plan * (1 + steer)
 	if t.queued > 0 {
 		return want
 	}
@@ -221,9 +258,9 @@ func (t *Tracker) describe(report *Report) {
 		want, queue, lately.arrived = want*fade, queue+silence, lately.arrived*fade
 	} else {
 		report.Sent = toRate(lately.sent())
-		report.Swamped = t.queue > 2*t.target() && t.outpaced(h.over(0.050)) && t.outpaced(h.over(0.200))
+		report.Swamped = t.queue > 2*t.margin() && t.outpaced(h.over(0.050)) && t.outpaced(h.over(0.200))
 	}
-	report.Capacity, report.Want = toRate(min(t.capacity, boldestStep*t.proven)), toRate(want)
+	report.Capacity, report.Want = toRate(min(t.plan, boldestStep*t.proven)), toRate(want)
 	report.Delivered, report.Queue = toRate(lately.arrived), time.Duration(queue*float64(time.Second))
 }
 

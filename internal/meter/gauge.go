@@ -48,7 +48,7 @@ type gauge struct {
 	reading  capacity.Reading
 	delaySum time.Duration
 	matches  int     // of one spacing with the one before
-	quickest float64 // the least pace that matched
+	paceSum  float64 // of those
 }
 
 func newGauge() gauge { return gauge{senders: map[uint32]*sender{}} }
@@ -105,8 +105,13 @@ func (g *gauge) timeSpacing(a Arrival) {
 	}
 	pace := float64(a.At-g.last.At) / float64(a.Size)
 	if pace < 1.002*g.lastPace && pace > 0.998*g.lastPace {
-		if g.matches++; g.matches == 1 || pace < g.quickest {
-			g.quickest = pace
+		// Spacings far wider than the rest have others' packets in them.
+		const apart = 1.6
+		if pace*apart*float64(g.matches) < g.paceSum {
+			g.matches, g.paceSum = 0, 0
+		}
+		if pace*float64(g.matches) <= apart*g.paceSum {
+			g.matches, g.paceSum = g.matches+1, g.paceSum+pace
 		}
 	}
 	g.lastPace = pace
@@ -119,9 +124,9 @@ func (g *gauge) take(now time.Duration) capacity.Reading {
 		reading.Last, reading.Delay = g.last.At, g.delaySum/time.Duration(reading.Packets)
 	}
 	if g.matches > reading.Packets/chanceMatch {
-		reading.Speed = 8e6 / g.quickest
+		reading.Speed = 8e6 * float64(g.matches) / g.paceSum
 	}
-	g.reading, g.delaySum, g.matches = capacity.Reading{}, 0, 0
+	g.reading, g.delaySum, g.matches, g.paceSum = capacity.Reading{}, 0, 0, 0
 	if now >= g.sweepAt {
 		g.sweepAt = now + forgetAfter
 		maps.DeleteFunc(g.senders, func(_ uint32, s *sender) bool { return s.heard < now-forgetAfter })
