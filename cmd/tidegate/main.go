@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"example.com/tidegate/internal/version"
 )
 
 // exitFailure is the exit code for bad input or work that could not be completed.
@@ -44,9 +46,12 @@ func main() {
 }
 
 func run(ctx context.Context, args []string) error {
-	var root struct{}
+	var root struct {
+		Version kong.VersionFlag `help:"Print the version."`
+	}
 	parser, err := kong.New(&root, append(commands,
 		kong.Name("tidegate"),
+		kong.Vars{"version": "tidegate " + version.String()},
 		kong.Description("Leases bitrate to cameras that share an uplink."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.BindTo(ctx, (*context.Context)(nil)))...)

@@ -14,9 +14,11 @@ import (
 type actorKey struct{}
 
 // Actor is the name of the token with which an operation was called.
-func Actor(ctx context.Context) string {
-	name, _ := ctx.Value(actorKey{}).(string)
-	return name
+func Actor(ctx context.Context) string { return caller(ctx).Name }
+
+func caller(ctx context.Context) Token {
+	token, _ := ctx.Value(actorKey{}).(Token)
+	return token
 }
 
 func (s *Server) authorize(need directory.Role) func(huma.Context, func(huma.Context)) {
@@ -27,7 +29,7 @@ func (s *Server) authorize(need directory.Role) func(huma.Context, func(huma.Con
 			_ = huma.WriteErr(s.API, ctx, refusal.GetStatus(), refusal.Error())
 			return
 		}
-		next(huma.WithValue(ctx, actorKey{}, token.Name))
+		next(huma.WithValue(ctx, actorKey{}, Token{token.Name, token.Role}))
 	}
 }
 

@@ -52,7 +52,7 @@ func New(n *node.Node) *Server {
 	s.find = NewRemote(s, "find", s.findHere)
 	for _, mount := range []func(){
 		s.mountHealth, s.mountStatus, s.mountCameras, s.mountIncidents, s.mountSamples,
-		s.mountInventory, s.mountKeys, s.mountTokens, s.mountAudit, s.mountBackup,
+		s.mountInventory, s.mountKeys, s.mountTokens, s.mountAudit, s.mountBackup, s.mountReconcile,
 	} {
 		mount()
 	}

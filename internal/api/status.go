@@ -102,6 +102,7 @@ func (s *Server) mountStatus() {
 				return Status{}, err
 			}
 			status.Stations = slices.DeleteFunc(slices.Clone(status.Stations), func(st StationStatus) bool { return st.ID != station.ID })
+			status.Healthy = status.healthy()
 			return status, nil
 		})
 }
@@ -150,10 +151,14 @@ func merge(state *directory.State, reports []Result[nodeReport]) Status {
 		status.Stations = append(status.Stations, mergeStation(state, station, best[station.ID]))
 	}
 	slices.SortStableFunc(status.Stations, func(a, b StationStatus) int { return cmp.Compare(b.urgency(), a.urgency()) })
-	status.Healthy = len(status.Directory.Alarms) == 0 &&
-		!slices.ContainsFunc(status.Nodes, func(n NodeStatus) bool { return len(n.Alarms) > 0 }) &&
-		!slices.ContainsFunc(status.Stations, func(s StationStatus) bool { return len(s.Alarms) > 0 })
+	status.Healthy = status.healthy()
 	return status
+}
+
+func (s Status) healthy() bool {
+	return len(s.Directory.Alarms) == 0 &&
+		!slices.ContainsFunc(s.Nodes, func(n NodeStatus) bool { return len(n.Alarms) > 0 }) &&
+		!slices.ContainsFunc(s.Stations, func(st StationStatus) bool { return len(st.Alarms) > 0 })
 }
 
 func mergeStation(state *directory.State, station *directory.Station, report stationReport) StationStatus {

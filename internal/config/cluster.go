@@ -41,7 +41,11 @@ func LoadSecrets(dir string) (Secrets, error) {
 }
 
 // Fingerprint tells secrets apart without giving them away.
-func Fingerprint(secret wire.Secret) string { return fmt.Sprintf("%.8x", sha256.Sum256(secret[:])) }
+func Fingerprint(secret wire.Secret) string { return digest(secret[:]) }
+
+func digest(parts ...[]byte) string {
+	return fmt.Sprintf("%.8x", sha256.Sum256(slices.Concat(parts...)))
+}
 
 // NewTokenSecret makes the secret of an API token.
 func NewTokenSecret() string { return "tg_" + rand.Text() }

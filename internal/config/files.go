@@ -171,12 +171,20 @@ func Save(path string, settings any) error {
 }
 
 // WriteFile replaces a file in one step with one that only its owner can read, making its directory if need be.
-func WriteFile(path string, data []byte) error {
+func WriteFile(path string, data []byte) error { return writeFile(path, data, 0) }
+
+// writeFile opens the file with further flags, such as os.O_SYNC.
+func writeFile(path string, data []byte, flags int) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
 	draft := path + ".new"
-	if err := os.WriteFile(draft, data, 0o600); err != nil {
+	file, err := os.OpenFile(draft, os.O_WRONLY|os.O_CREATE|os.O_TRUNC|flags, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(draft, path)

@@ -118,7 +118,9 @@ func (s *stations) takeEntry(id uint32) {
 	if entry == nil {
 		return
 	}
-	s.core.replicas.Place(id, placement(entry.Nodes, entry.Moved))
+	wanted := placement(entry.Nodes, entry.Moved)
+	wanted.Generation = s.core.Directory().Cluster.Generation
+	s.core.replicas.Place(id, wanted)
 	h := s.byID[id]
 	if h == nil || entry.Packed == nil || entry.Version == h.version {
 		return

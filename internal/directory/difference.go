@@ -51,6 +51,10 @@ func cameraFields(c inventory.Camera) []field {
 	return []field{{"group", fmt.Sprintf("%q", c.Group)}, {"weight", c.Weight}, {"min_mbps", c.Min.Mbps()}, {"max_mbps", c.Max.Mbps()}}
 }
 
+func keyFields(c inventory.Camera) []field {
+	return []field{{"name", c.Name}, {"key number", c.KeyGeneration}, {"revoked", c.Revoked}}
+}
+
 // describe lists the fields that differ, or all of them if there are no old ones.
 func describe(old, fields []field) string {
 	var parts []string
@@ -76,21 +80,51 @@ func compare(old, station inventory.Station) []Difference {
 	} else if detail := describe(stationFields(old), stationFields(station)); detail != "" {
 		note(Edit, "", detail)
 	}
-	cameras := station.Cameras // both lists rise by id, and new cameras come last
+	others := map[uint32]inventory.Camera{}
 	for _, was := range old.Cameras {
-		if len(cameras) == 0 || cameras[0].ID != was.ID {
-			note(Remove, was.Name, "")
-			continue
-		}
-		if cameras[0] != was {
-			note(Edit, was.Name, describe(cameraFields(was), cameraFields(cameras[0])))
-		}
-		cameras = cameras[1:]
+		others[was.ID] = was
 	}
-	for _, camera := range cameras {
-		note(Add, camera.Name, describe(nil, cameraFields(camera)))
+	for _, camera := range station.Cameras {
+		switch was, known := others[camera.ID]; {
+		case !known:
+			note(Add, camera.Name, describe(nil, cameraFields(camera)))
+		case was != camera:
+			note(Edit, camera.Name, describe(append(cameraFields(was), keyFields(was)...), append(cameraFields(camera), keyFields(camera)...)))
+		}
+		delete(others, camera.ID)
+	}
+	for _, id := range slices.Sorted(maps.Keys(others)) {
+		note(Remove, others[id].Name, "")
 	}
 	return differences
+}
+
+func removal(station *Station) Difference {
+	return Difference{Action: Remove, Station: station.Name, Detail: fmt.Sprintf("with its %d cameras", station.CameraCount)}
+}
+
+// Compare lists the differences between the inventories of two states, of which the later has every id of the earlier.
+func Compare(old, state *State) ([]Difference, error) {
+	differences := []Difference{}
+	for _, station := range state.Stations {
+		var was, is inventory.Station
+		var oldErr, err error
+		before := old.Station(station.ID)
+		if before != nil {
+			was, oldErr = before.Inventory()
+		}
+		switch {
+		case !station.Removed:
+			is, err = station.Inventory()
+			differences = append(differences, compare(was, is)...)
+		case before != nil:
+			differences = append(differences, removal(before))
+		}
+		if err := first(oldErr, err); err != nil {
+			return nil, err
+		}
+	}
+	return differences, nil
 }
 
 // Tally counts differences by kind, in words.

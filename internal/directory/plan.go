@@ -117,8 +117,7 @@ func (p *planner) declareCamera(row CameraRow, onlyListed bool) error {
 func (p *Plan) include(d *draft, wish Wish, prune bool) error {
 	if d.source == "" && len(wish.Stations) > 0 {
 		if prune {
-			p.Differences = append(p.Differences, Difference{Action: Remove, Station: d.old.Name,
-				Detail: fmt.Sprintf("with its %d cameras", len(d.old.Cameras))})
+			p.Differences = append(p.Differences, removal(&d.stored))
 			p.Change.Stations = append(p.Change.Stations, &Station{ID: d.old.ID, Name: d.old.Name, Version: d.old.Version + 1, Removed: true})
 			return nil
 		}

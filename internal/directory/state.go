@@ -36,6 +36,8 @@ type Cluster struct {
 	Members  []uint32 // the nodes that host the directory group
 	Moved    bool     // Members has changed, so the group must never be founded afresh
 	Tokens   []Token
+	// Generation is that of new stations' sequence numbers. A restore puts it above all of the old cluster's.
+	Generation uint32
 }
 
 // Node is one controller.

@@ -13,10 +13,12 @@ const (
 	Read    Role = "read"
 	Detect  Role = "detect" // only posts accuracy samples
 	Operate Role = "operate"
+	// AnyRole is needed by what every token may do. No token has it.
+	AnyRole Role = "any"
 )
 
 // Allows tells whether a token of this role may do what needs another.
-func (r Role) Allows(need Role) bool { return r == need || r == Operate }
+func (r Role) Allows(need Role) bool { return need == AnyRole || r == need || r == Operate }
 
 // Token admits its bearer to the HTTP API. The directory keeps only a hash of the secret.
 type Token struct {

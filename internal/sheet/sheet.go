@@ -32,7 +32,8 @@ type Column struct {
 
 // Table is the rows under a header. Columns that were not asked for are ignored.
 type Table struct {
-	Rows []Row // without the empty ones
+	Rows    []Row    // without the empty ones
+	Ignored []string // the headings that match no column
 
 	file         string
 	separator    rune
@@ -135,6 +136,9 @@ func simplify(heading string) string {
 }
 
 func (t *Table) place(header []string, columns []Column) error {
+	t.Ignored = slices.DeleteFunc(slices.Clone(header), func(heading string) bool {
+		return simplify(heading) == "" || slices.ContainsFunc(columns, func(c Column) bool { return c.matches(heading) })
+	})
 	for _, column := range columns {
 		for place, heading := range header {
 			if !column.matches(heading) {
