@@ -11,6 +11,8 @@ import (
 const (
 	// silence is how long a camera may go unheard before its lease is no longer renewed.
 	silence = 2500 * time.Millisecond
+	// overdue is how long a camera goes unheard only if a report was lost.
+	overdue = 1500 * time.Millisecond
 	// challengeLife is how long a challenge counts as fresh.
 	challengeLife = 2 * time.Second
 )
@@ -92,6 +94,13 @@ func (c *camera) adopt(now time.Duration, r *wire.Report) bool {
 	c.nonce, c.boot, c.clock = 0, r.Boot, clockBound{r.Clock, now}
 	c.route, c.request = wire.Route{}, request{listed: c.request.listed}
 	return true
+}
+
+// prod asks an overdue camera for a report, so that a few lost ones do not cost it its lease.
+func (s *Station) prod(now time.Duration, c *camera) {
+	if c.reachable(now) && now-c.heard > overdue {
+		s.challenge(now, c, c.route, c.boot)
+	}
 }
 
 // challenge keeps one nonce for all boots, so that replays of an old boot cannot void the real one's challenge.

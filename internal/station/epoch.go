@@ -18,11 +18,17 @@ const (
 	leastGap = 5 * time.Millisecond
 
 	shortLife = 350 * time.Millisecond
+
+	// A station halves its epoch for lossyFor when, within lossWindow, more than lossyShare of its grants are the
+	// second lost in a row. That is what a loss of 2% gives.
+	lossyShare = 0.0004
+	lossWindow = 4 * time.Second
+	lossyFor   = 30 * time.Second
 )
 
 var (
 	// rungShares is how much of the bandwidth above the floors each rung divides.
-	rungShares = [lease.Rungs]float64{1, 0.88, 0.7, 0.5, 0.3, 0.12}
+	rungShares = [lease.Rungs]float64{1, 0.9, 0.74, 0.55, 0.35, 0.16}
 	rungLives  = lease.Lives{shortLife, shortLife, shortLife, shortLife, shortLife, lease.Period}
 )
 
@@ -30,6 +36,9 @@ var (
 type epoch struct {
 	due        time.Duration
 	hurryUntil time.Duration
+	lostGrants int // since lossFrom
+	lossFrom   time.Duration
+	lossyUntil time.Duration
 	stamped    time.Duration // when the newest entry was drafted
 	inFlight   []byte        // that entry, until it is applied or leadership ends
 
@@ -53,6 +62,29 @@ func (e *epoch) hurry(now time.Duration) {
 	e.hurryUntil = now + shortLife + 2*hurriedEpoch
 }
 
+// noteLostGrant counts a camera that missed two renewals. One more would end its short rungs.
+func (e *epoch) noteLostGrant(now time.Duration, cameras int) {
+	if now-e.lossFrom > lossWindow {
+		e.lossFrom, e.lostGrants = now, 0
+	}
+	if e.lostGrants++; float64(e.lostGrants) > max(lossyShare*float64(cameras)*float64(lossWindow/Epoch), 2) {
+		e.lossyUntil = now + lossyFor
+	}
+}
+
+// next is when the entry after one drafted now is due.
+func (e *epoch) next(now, phase time.Duration) time.Duration {
+	length := Epoch
+	if now < e.lossyUntil {
+		length /= 2
+	}
+	due := now + length - ((now-phase)%length+length)%length
+	if now < e.hurryUntil {
+		return min(due, now+hurriedEpoch)
+	}
+	return due
+}
+
 func (s *Station) advanceEpoch(now time.Duration) time.Duration {
 	e := &s.epoch
 	if !s.leading || e.inFlight != nil {
@@ -61,10 +93,7 @@ func (s *Station) advanceEpoch(now time.Duration) time.Duration {
 	if now < e.due {
 		return e.due
 	}
-	e.due = now + Epoch - ((now-s.config.Phase)%Epoch+Epoch)%Epoch
-	if now < e.hurryUntil {
-		e.due = min(e.due, now+hurriedEpoch)
-	}
+	e.due = e.next(now, s.config.Phase)
 	if s.ledger.Entries == 0 && !s.inventoryPending() {
 		return e.due
 	}
@@ -105,6 +134,7 @@ func (s *Station) draft(now time.Duration) *ledger.Entry {
 	entry.Note.Limit = advice.Limit
 	for _, c := range s.cameras {
 		c.stamp, c.stampBoot = c.clock.at(now), c.boot
+		s.prod(now, c)
 		if c.pause.paused {
 			entry.Note.Paused = append(entry.Note.Paused, c.ID)
 		}

@@ -153,3 +153,33 @@ func TestOneCameraCannotWitnessAlone(t *testing.T) {
 		t.Errorf("witnessed %s, want %s", got, want)
 	}
 }
+
+func TestFollowerThatIsCatchingUpDoesNotClaim(t *testing.T) {
+	r := newRig(4, 8000)
+	c := r.cameras[0]
+	r.replicas[0].deaf, r.replicas[0].mute = true, true
+	for _, other := range r.cameras {
+		other.report.Newest.Index += 1000 // the entries that the replicas apply are old ones
+	}
+	r.ask(c)
+	r.run(600 * ms)
+	if claims := r.replicas[1].claims; claims > 0 {
+		t.Errorf("%d claims", claims)
+	}
+}
+
+func TestLostGrantsShortenTheEpoch(t *testing.T) {
+	r := newRig(4, 8000)
+	entriesInASecond := func() uint64 {
+		before := r.seq.Index
+		r.run(time.Second)
+		return r.seq.Index - before
+	}
+	usual := entriesInASecond()
+	r.replicas[0].mute = true
+	r.run(300 * ms)
+	r.replicas[0].mute = false
+	if lossy := entriesInASecond(); usual != 10 || lossy != 20 {
+		t.Errorf("%d entries a second, then %d", usual, lossy)
+	}
+}

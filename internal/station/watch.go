@@ -47,17 +47,30 @@ func (w *watch) sawEntry(now time.Duration, newLeader bool) {
 
 func (w *watch) steady(now time.Duration) bool { return now-w.lastEntry < Epoch*3/2 }
 
+// keepsUp reports whether entries come steadily, and are not old ones that the camera has long since had.
+func (s *Station) keepsUp(now time.Duration, c *camera) bool {
+	const onTheirWay = 3 // a camera hears of a commit before a follower does
+	return s.watch.steady(now) && c.newest.Index <= s.ledger.Seq.Index+onTheirWay
+}
+
 // watchService notes a report sent at about the given time, before the camera's route and heard are updated.
 func (s *Station) watchService(now time.Duration, c *camera, from wire.Route, starved bool, sent time.Duration) {
 	w := &s.watch
 	if !w.anyHeard {
 		w.anyHeard, w.firstHeard = true, now
 	}
-	if from != c.service.route || now-c.heard > silence/2 {
+	if from != c.service.route || now-c.heard > overdue {
 		c.service.contactSince, c.service.route = now, from
 	}
+	began := starved && !c.service.starved
 	c.service.starved, c.service.unservedUntil = starved, 0
-	if !starved || s.leading || !w.steady(now) || sent < max(w.steadySince, c.service.contactSince)+serveWithin {
+	if !starved || !s.keepsUp(now, c) || sent < max(w.steadySince, c.service.contactSince)+serveWithin {
+		return
+	}
+	if s.leading {
+		if began {
+			s.epoch.noteLostGrant(now, len(s.cameras))
+		}
 		return
 	}
 	c.service.unservedUntil = now + serveWithin
@@ -87,7 +100,7 @@ func (s *Station) watchRequests(now time.Duration) time.Duration {
 	if now < due {
 		return due
 	}
-	if s.watch.steady(now) && s.watch.lastEntry > due-Epoch {
+	if s.keepsUp(now, s.waiting[0]) && s.watch.lastEntry > due-Epoch {
 		s.claim(now, "the leader does not hear incident requests")
 	}
 	return actor.Never
