@@ -6,6 +6,7 @@ import (
 	"example.com/tidegate/internal/lease"
 	"example.com/tidegate/internal/ledger"
 	"example.com/tidegate/internal/ledgerlog"
+	"example.com/tidegate/internal/replica"
 	"example.com/tidegate/internal/station"
 	"example.com/tidegate/internal/wire"
 )
@@ -31,6 +32,8 @@ func (h *hosted) touch() {
 }
 
 func (h *hosted) Propose(data []byte) bool { return h.core.replicas.Propose(h.id, data) }
+
+func (h *hosted) Obstacle() replica.Obstacle { return h.core.replicas.Obstacle(h.id) }
 
 func (h *hosted) Claim() { h.core.replicas.Claim(h.id) }
 

@@ -7,6 +7,7 @@ import (
 	"example.com/tidegate/internal/actor"
 	"example.com/tidegate/internal/lease"
 	"example.com/tidegate/internal/ledger"
+	"example.com/tidegate/internal/replica"
 	"example.com/tidegate/internal/wire"
 )
 
@@ -76,10 +77,12 @@ func (s *Station) advanceRequests(now time.Duration) time.Duration {
 
 func (s *Station) refuse(c *camera) {
 	refusal := wire.Refusal{Boot: c.boot, Request: c.request.id, Reason: wire.ReasonNoLeader}
-	switch {
+	switch obstacle := s.config.Host.Obstacle(); {
 	case s.committed(c):
 		refusal.Reason = wire.ReasonUndelivered
-	case s.leaderKnown:
+	case obstacle == replica.NoMajority:
+		refusal.Reason = wire.ReasonNoMajority
+	case s.leaderKnown || obstacle == replica.SlowDisks:
 		refusal.Reason = wire.ReasonNotCommitted
 	}
 	if !c.request.refused {

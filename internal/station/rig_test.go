@@ -7,6 +7,7 @@ import (
 
 	"example.com/tidegate/internal/inventory"
 	"example.com/tidegate/internal/lease"
+	"example.com/tidegate/internal/replica"
 	"example.com/tidegate/internal/station"
 	"example.com/tidegate/internal/wire"
 )
@@ -23,6 +24,7 @@ type rig struct {
 	replicas  []*rigReplica
 	cameras   []*rigCamera
 	proposed  []byte
+	obstacle  replica.Obstacle
 	holdLog   bool // proposals wait
 }
 
@@ -119,8 +121,9 @@ func (r *rig) ask(c *rigCamera) {
 	c.asked, c.report.Incident = r.now, wire.Incident{ID: 1, Remaining: time.Minute}
 }
 
-func (p *rigReplica) Propose(data []byte) bool { p.rig.proposed = data; return true }
-func (p *rigReplica) Claim()                   { p.claims++ }
+func (p *rigReplica) Propose(data []byte) bool   { p.rig.proposed = data; return true }
+func (p *rigReplica) Obstacle() replica.Obstacle { return p.rig.obstacle }
+func (p *rigReplica) Claim()                     { p.claims++ }
 
 func (p *rigReplica) Send(_ wire.Route, datagram []byte) {
 	header, _ := wire.Peek(datagram)

@@ -16,6 +16,7 @@ import (
 	"example.com/tidegate/internal/curve"
 	"example.com/tidegate/internal/inventory"
 	"example.com/tidegate/internal/ledger"
+	"example.com/tidegate/internal/replica"
 	"example.com/tidegate/internal/wire"
 )
 
@@ -25,6 +26,8 @@ type Host interface {
 	Propose(data []byte) bool
 	// Claim asks the group's leader to hand over to this replica.
 	Claim()
+	// Obstacle tells what holds the group up, as far as this node can see.
+	Obstacle() replica.Obstacle
 	// Send sends a datagram, which is valid only during the call.
 	Send(to wire.Route, datagram []byte)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/tidegate/internal/lease"
+	"example.com/tidegate/internal/replica"
 	"example.com/tidegate/internal/station"
 	"example.com/tidegate/internal/wire"
 )
@@ -62,6 +63,7 @@ func TestReplayFromAnEarlierBootChangesNothing(t *testing.T) {
 func TestUnansweredRequestIsRefusedWithItsReason(t *testing.T) {
 	for want, fault := range map[wire.Reason]func(*rig){
 		wire.ReasonNoLeader:     func(r *rig) { r.elect(-1) },
+		wire.ReasonNoMajority:   func(r *rig) { r.elect(-1); r.obstacle = replica.NoMajority },
 		wire.ReasonNotCommitted: func(r *rig) { r.replicas[0].deaf = true },
 		wire.ReasonUndelivered:  func(r *rig) { r.replicas[0].mute = true },
 	} {

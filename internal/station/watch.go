@@ -59,18 +59,14 @@ func (s *Station) watchService(now time.Duration, c *camera, from wire.Route, st
 	if !w.anyHeard {
 		w.anyHeard, w.firstHeard = true, now
 	}
+	if s.leading && starved && !c.service.starved && c.newest.Term == s.ledger.Seq.Term && w.steady(now) && sent > w.steadySince+serveWithin {
+		s.epoch.noteLostGrant(now, len(s.cameras))
+	}
 	if from != c.service.route || now-c.heard > overdue {
 		c.service.contactSince, c.service.route = now, from
 	}
-	began := starved && !c.service.starved
 	c.service.starved, c.service.unservedUntil = starved, 0
-	if !starved || !s.keepsUp(now, c) || sent < max(w.steadySince, c.service.contactSince)+serveWithin {
-		return
-	}
-	if s.leading {
-		if began {
-			s.epoch.noteLostGrant(now, len(s.cameras))
-		}
+	if !starved || s.leading || !s.keepsUp(now, c) || sent < max(w.steadySince, c.service.contactSince)+serveWithin {
 		return
 	}
 	c.service.unservedUntil = now + serveWithin

@@ -31,9 +31,10 @@ type Reason uint8
 
 // The reasons for a refusal.
 const (
-	ReasonNoLeader     Reason = iota + 1 // the replica knows no leader
-	ReasonNotCommitted                   // there is a leader, but no grant was committed in time
+	ReasonNoLeader     Reason = iota + 1 // an election has not ended in time
+	ReasonNotCommitted                   // a leader or slow disks did not commit a grant in time
 	ReasonUndelivered                    // a grant was committed, yet the camera still asks
+	ReasonNoMajority                     // the replica cannot reach a majority of the station's replicas
 	ReasonTimeout                        // never sent: the agent heard no answer in time
 )
 
@@ -45,6 +46,8 @@ func (r Reason) String() string {
 		return "not_committed"
 	case ReasonUndelivered:
 		return "undelivered"
+	case ReasonNoMajority:
+		return "no_majority"
 	case ReasonTimeout:
 		return "timeout"
 	}
