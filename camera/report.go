@@ -41,7 +41,7 @@ type reporter struct {
 func newReporter(now time.Duration, boot uint64) reporter {
 	first := now + time.Duration(boot%uint64(startSpread))
 	return reporter{
-		demand: Ceiling, last: first - starvedGap, due: first, starvedAt: now, clock: now - time.Second, echoesAt: now,
+		demand: Ceiling, last: first - shortestGap, due: first, starvedAt: first, clock: now - time.Second, echoesAt: now,
 	}
 }
 
@@ -75,7 +75,10 @@ func (a *Agent) AddSample(now time.Duration, rate Rate, accuracy float64) {
 
 func (a *Agent) reportAt() time.Duration {
 	r := &a.reporter
-	at := min(r.due, max(r.starvedAt, r.last+starvedGap))
+	at := min(r.due, r.starvedAt)
+	if r.last >= r.starvedAt {
+		at = min(r.due, r.last+starvedGap)
+	}
 	if a.incident.pending {
 		at = min(at, r.last+repeatRequestEvery)
 	}
@@ -108,7 +111,7 @@ func (a *Agent) seal(now time.Duration, echo uint64, samples []wire.Sample) []by
 	// A report spends longer than a microsecond on its way, so the clock in it stays a lower bound.
 	r.clock = max(now, r.clock+time.Microsecond)
 	report := wire.Report{
-		Boot: a.config.Boot, Clock: r.clock, Echo: echo, Newest: a.terms.grant.Seq, Starved: now >= r.starvedAt,
+		Boot: a.config.Boot, Clock: r.clock, Echo: echo, Newest: a.terms.grant.Seq, Starved: now >= r.starvedAt || a.terms.grant.Boot == 0,
 		Placement: a.routes.replicas.Version(), Demand: r.demand, Incident: a.incident.onWire(now), Samples: samples,
 	}
 	r.datagram = report.Append(r.datagram[:0], &a.config.Key)
