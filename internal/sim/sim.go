@@ -65,7 +65,7 @@ func runVirtual(ctx context.Context, options Options) (*plan.Outcome, error) {
 	if options.Out != "" {
 		records = record.Folder(options.Out)
 	}
-	world, err := virtual.New(options.Scenario, virtual.Options{Policy: options.Policy, Records: records})
+	world, err := virtual.New(options.Scenario, virtual.Options{Policy: options.Policy, Records: records, Parallel: true})
 	if err != nil {
 		return nil, err
 	}

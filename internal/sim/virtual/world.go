@@ -34,6 +34,8 @@ type Options struct {
 	Records record.Store
 	Spares  int          // see plan.Layout
 	Log     *slog.Logger // for the nodes; nil logs nothing
+	// Parallel lets a large network's stations run on other cores than Network and its nodes.
+	Parallel bool
 }
 
 // World is a run in progress. Between calls of RunUntil, or from At, a test may do more to it than a scenario can.
@@ -46,6 +48,7 @@ type World struct {
 	NodeLog *record.Writer
 
 	machine       record.Machine
+	star          *vnet.Star // nil if all is on Network
 	nodes         *nodes
 	hosts         []plan.Host
 	links         []plan.Link
@@ -73,20 +76,41 @@ func New(s *scenario.Scenario, options Options) (*World, error) {
 			w.Fleet.Strike(node, event)
 		}
 	})
+	if options.Parallel {
+		w.star = newStar(s, w.Network)
+	}
 	for station := range p.Stations {
 		if err := w.addStation(station); err != nil {
 			return nil, err
 		}
 	}
-	w.Network.RunUntil(Origin - 1)
+	w.RunUntil(-1)
 	w.Fleet.Elections = 0
 	return w, w.nodes.failure
+}
+
+// newStar returns nil unless the links hold the nodes' datagrams for long enough, and the stations have enough to
+// do, to repay the handing over. The choice depends on the scenario alone, and so does the result.
+func newStar(s *scenario.Scenario, hub *vnet.Network) *vnet.Star {
+	const fewestCameras, shortestHold = 1000, time.Millisecond
+	held := actor.Never
+	for i := range s.Stations {
+		held = min(held, s.Stations[i].Link.RTT/2)
+	}
+	if s.Controllers.OnSite || len(s.Stations) == 1 || s.Cameras() < fewestCameras || held < shortestHold {
+		return nil
+	}
+	return vnet.NewStar(hub, held)
 }
 
 func (w *World) addStation(index int) error {
 	parts := plan.Parts{Plan: w.Plan, Origin: Origin, Machine: w.machine}
 	truth := world.NewStation(w.Plan.Scenario, index)
-	hostProcess, linkProcess := w.Network.NewProcess(), w.Network.NewProcess()
+	network := w.Network
+	if w.star != nil {
+		network = w.star.NewSpoke(w.Plan.Stations[index].Outside)
+	}
+	hostProcess, linkProcess := network.NewProcess(), network.NewProcess()
 	host, hostErr := parts.NewHost(hostProcess, truth)
 	link, linkErr := parts.NewLink(linkProcess, truth)
 	if err := errors.Join(hostErr, linkErr); err != nil {
@@ -94,20 +118,20 @@ func (w *World) addStation(index int) error {
 	}
 	w.hosts, w.links = append(w.hosts, host), append(w.links, link)
 	w.linkProcesses = append(w.linkProcesses, linkProcess)
-	w.runFromOrigin(hostProcess, host)
-	w.runFromOrigin(linkProcess, link)
+	runFromOrigin(network, hostProcess, host)
+	runFromOrigin(network, linkProcess, link)
 	if w.Plan.Policy != plan.Tidegate {
 		return nil
 	}
 	if w.Plan.HasRelays() {
-		relayProcess := w.Network.NewProcess()
+		relayProcess := network.NewProcess()
 		relay, err := parts.NewRelay(relayProcess, truth)
 		if err != nil {
 			return err
 		}
-		w.runFromOrigin(relayProcess, relay)
+		runFromOrigin(network, relayProcess, relay)
 	}
-	meterProcess := w.Network.NewProcess()
+	meterProcess := network.NewProcess()
 	built, err := meter.New(meterProcess, meter.Config{
 		Key: w.Plan.Secret.MeterKey(plan.ID(index)), Replicas: w.Plan.MeterTargets(index), Pipe: parts.MeterPipe(index),
 		Listen: netip.AddrPortFrom(w.Plan.Stations[index].Outside, 0), Run: 1,
@@ -116,8 +140,8 @@ func (w *World) addStation(index int) error {
 	return err
 }
 
-func (w *World) runFromOrigin(process *vnet.Process, a actor.Actor) {
-	w.Network.At(Origin, func() { process.Run(a) })
+func runFromOrigin(network *vnet.Network, process *vnet.Process, a actor.Actor) {
+	network.At(Origin, func() { process.Run(a) })
 }
 
 // Now is how long the run has lasted.
@@ -130,7 +154,13 @@ func (w *World) At(when time.Duration, do func()) { w.Network.At(Origin+when, do
 func (w *World) Pick(choice scenario.Node) []int { return w.Plan.Pick(choice, w.Fleet.Leaders()) }
 
 // RunUntil plays on to a time of the run.
-func (w *World) RunUntil(end time.Duration) { w.Network.RunUntil(Origin + end) }
+func (w *World) RunUntil(end time.Duration) {
+	if w.star != nil {
+		w.star.RunUntil(Origin + end)
+	} else {
+		w.Network.RunUntil(Origin + end)
+	}
+}
 
 // Close ends the records, which check.Run can then read, and returns the stations' tallies.
 func (w *World) Close() ([]score.StationRun, error) {

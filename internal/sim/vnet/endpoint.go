@@ -48,6 +48,8 @@ func (s *socket) Send(to netip.AddrPort, payload []byte) {
 	}
 	if target := p.network.sockets[to]; target != nil {
 		p.send(target, s.addr, payload)
+	} else if way := p.network.borderFor(to); way != nil {
+		p.sendAcross(way, s.addr, to, payload)
 	}
 }
 

@@ -1,4 +1,4 @@
-// Package vnet drives actors on a virtual clock and network. It runs in one goroutine and draws nothing at random, so
+// Package vnet drives actors on a virtual clock and network. It draws nothing at random, so
 // the same actors always see the same calls in the same order.
 package vnet
 
@@ -21,6 +21,9 @@ type Network struct {
 	sockets  map[netip.AddrPort]*endpoint
 	nextPort map[netip.Addr]uint16
 	pipes    map[string]*pipeEnd // ends that wait for their other end
+
+	toHub, fromHub *border                // on a spoke of a Star
+	toSpoke        map[netip.Addr]*border // on its hub
 }
 
 // New returns an empty network whose clock shows now.
