@@ -25,7 +25,7 @@ func (t *terms) takeGrant(grant *Grant) bool {
 }
 
 func (t *terms) takeBrake(brake *wire.Brake) bool {
-	if cmp.Or(brake.Seq.Compare(t.order.Seq), cmp.Compare(brake.Stamp, t.order.Stamp)) < 0 {
+	if cmp.Or(brake.Seq.Compare(t.order.Seq), cmp.Compare(brake.Stamp, t.order.Stamp)) < 0 || *brake == t.order {
 		return false
 	}
 	t.order = *brake

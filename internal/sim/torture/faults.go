@@ -42,6 +42,7 @@ var faultKinds = []faultKind{
 	{"pause_cameras", cameraEvent(scenario.Freeze)},
 	{"mangle", mangle},
 	{"blind", stationEvent(scenario.Event{Do: scenario.Blind})},
+	{"kill_relay", killRelay},
 	{"attack", attack},
 	{"inventory", changeInventory},
 }
@@ -185,4 +186,9 @@ func mangle(t *Trial, f *fault) bool {
 	stationEvent(event)(t, f)
 	f.detail += fmt.Sprintf(", %.2f twice and %.2f only up to %s late", event.Duplicate, event.Reorder, event.Delay)
 	return true
+}
+
+func killRelay(t *Trial, f *fault) bool {
+	controllers := t.scenario.Controllers
+	return !controllers.OnSite && !controllers.NoRelay && stationEvent(scenario.Event{Do: scenario.KillRelay})(t, f)
 }

@@ -39,6 +39,16 @@ type Trial struct {
 
 // Draw chooses a cluster, its load and its faults.
 func Draw(seed uint64) *Trial {
+	t := newTrial(seed)
+	t.drawFaults()
+	t.add(scenario.Event{At: lastKillAt, Do: scenario.Kill, Disk: scenario.DiskKeep, Node: scenario.Node{Pick: scenario.PickLeader}})
+	t.add(scenario.Event{At: lastIncidentAt, Do: scenario.Incident, For: time.Second, Stations: t.allStations(), Cameras: 1})
+	slices.SortStableFunc(t.scenario.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
+	slices.SortStableFunc(t.faults, func(a, b fault) int { return cmp.Compare(a.at, b.at) })
+	return t
+}
+
+func newTrial(seed uint64) *Trial {
 	t := &Trial{Seed: seed, dice: dice{rand.New(rand.NewPCG(seed, 0))}}
 	t.scenario = &scenario.Scenario{
 		Name: fmt.Sprint("torture-", seed), Seed: seed, Duration: trialEnd, FrameDeadline: 500 * ms,
@@ -48,11 +58,6 @@ func Draw(seed uint64) *Trial {
 	for i := range oneOf(t.dice, 1, 1, 1, 2, 2, 3) {
 		t.scenario.Stations = append(t.scenario.Stations, t.drawStation(fmt.Sprint("s", i+1)))
 	}
-	t.drawFaults()
-	t.add(scenario.Event{At: lastKillAt, Do: scenario.Kill, Disk: scenario.DiskKeep, Node: scenario.Node{Pick: scenario.PickLeader}})
-	t.add(scenario.Event{At: lastIncidentAt, Do: scenario.Incident, For: time.Second, Stations: t.allStations(), Cameras: 1})
-	slices.SortStableFunc(t.scenario.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
-	slices.SortStableFunc(t.faults, func(a, b fault) int { return cmp.Compare(a.at, b.at) })
 	return t
 }
 
@@ -70,6 +75,7 @@ func (t *Trial) drawControllers() scenario.Controllers {
 	replicas := oneOf(d, 3, 3, 5)
 	return scenario.Controllers{
 		Replicas: replicas, Nodes: replicas + oneOf(d, 0, 0, 1, 2), OnSite: d.chance(0.25), LeadersTogether: d.chance(0.3),
+		NoRelay: d.chance(0.25),
 	}
 }
 
@@ -150,7 +156,8 @@ func (t *Trial) drawLoad(at time.Duration) {
 // Describe tells the trial's story.
 func (t *Trial) Describe(out io.Writer) {
 	s := t.scenario
-	fmt.Fprintf(out, "seed %d: %d replicas a station on nodes %v\n", t.Seed, s.Controllers.Replicas, s.NodeNames())
+	fmt.Fprintf(out, "seed %d: %d replicas a station on nodes %v, relay %t\n", t.Seed, s.Controllers.Replicas, s.NodeNames(),
+		!s.Controllers.OnSite && !s.Controllers.NoRelay)
 	for _, station := range s.Stations {
 		link := station.Link
 		fmt.Fprintf(out, "  station %s: %d cameras, round trip %s, jitter %s, buffer %s, control loss %g, at most %g Mbps:",
