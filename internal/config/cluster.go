@@ -124,7 +124,7 @@ func (s Secrets) share(dir string) error {
 // WriteNode writes the directory of a node that has no data yet, and so joins the running cluster.
 func WriteNode(dir string, secrets Secrets, state *directory.State, node directory.Node, listen Listen) error {
 	settings := Controller{Version: Version, ID: node.ID, Name: node.Name, Listen: listen, Data: "data",
-		Secret: SecretFile, Authority: AuthorityFile, Certificate: CertificateFile}
+		Secret: SecretFile, Authority: AuthorityFile, Certificate: CertificateFile, History: defaultHistory}
 	for _, id := range state.Cluster.Members {
 		if member, ok := state.Node(id); ok && id != node.ID {
 			settings.Seeds = append(settings.Seeds, Seed{ID: id, Peer: member.Peer})

@@ -43,8 +43,17 @@ type Controller struct {
 	Authority   string `yaml:"ca"`
 	Certificate string `yaml:"certificate"`
 	// Seeds are the nodes to ask for the directory when the disk holds no copy of it.
-	Seeds []Seed `yaml:"seeds"`
+	Seeds   []Seed  `yaml:"seeds"`
+	History History `yaml:"history"`
 }
+
+// History bounds the node's record of cameras' rates. The oldest hours go first.
+type History struct {
+	Days  float64 `yaml:"days"`
+	MaxGB float64 `yaml:"max_gb"`
+}
+
+var defaultHistory = History{Days: 7, MaxGB: 20}
 
 // Listen is where a node listens.
 type Listen struct {
@@ -78,12 +87,15 @@ type Client struct {
 
 // LoadController reads a node's settings, and resolves their paths.
 func LoadController(path string) (Controller, error) {
-	var c Controller
+	c := Controller{History: defaultHistory}
 	if err := load(path, &c, &c.Version); err != nil {
 		return c, err
 	}
 	if c.ID == 0 || c.Name == "" || c.Data == "" || !c.Listen.Control.IsValid() || !c.Listen.Peer.IsValid() || !c.Listen.API.IsValid() {
 		return c, fmt.Errorf("%s: id, name, data and all three listen addresses are required", path)
+	}
+	if !(c.History.Days > 0 && c.History.Days <= 3660 && c.History.MaxGB > 0 && c.History.MaxGB <= 1e6) {
+		return c, fmt.Errorf("%s: history.days must be above 0 and at most 3660, and history.max_gb above 0 and at most a million", path)
 	}
 	resolve(path, &c.Data, &c.Secret, &c.Authority, &c.Certificate)
 	return c, nil

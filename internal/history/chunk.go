@@ -2,6 +2,7 @@ package history
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/tidegate/internal/lease"
@@ -31,7 +32,7 @@ type link struct {
 
 type track struct {
 	_       struct{} `cbor:",toarray"`
-	Camera  uint32
+	Camera  string   // by name, so that a camera that was removed, or added again, keeps its history
 	Weight  float64
 	Rates   []int16
 	Demands []int16
@@ -54,7 +55,7 @@ func (c *chunk) add(now time.Duration, source Source, status *station.Status) {
 	source.VisitCameras(now, func(camera *station.CameraStatus) {
 		if slot == len(c.Tracks) {
 			c.Tracks = append(c.Tracks, track{
-				Camera: camera.ID, Weight: camera.Weight,
+				Camera: camera.Name, Weight: camera.Weight,
 				Rates: make([]int16, 0, chunkSeconds), Demands: make([]int16, 0, chunkSeconds), States: make([]byte, 0, chunkSeconds),
 			})
 		}
@@ -75,7 +76,7 @@ func (c *chunk) add(now time.Duration, source Source, status *station.Status) {
 
 // seconds appends what the chunk holds for a query.
 func (c *chunk) seconds(into []Second, q Query) []Second {
-	slot := slices.IndexFunc(c.Tracks, func(t track) bool { return t.Camera == q.Camera })
+	slot := slices.IndexFunc(c.Tracks, func(t track) bool { return strings.EqualFold(t.Camera, q.Camera) })
 	if slot < 0 || c.Station != q.Station {
 		return into
 	}

@@ -6,7 +6,6 @@ package history
 
 import (
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -25,8 +24,9 @@ type Source interface {
 
 // Query names a camera and the Unix seconds From to To, both included.
 type Query struct {
-	Station, Camera uint32
-	From, To        int64
+	Station  uint32
+	Camera   string
+	From, To int64
 }
 
 // Second is a camera's state in one second.
@@ -71,11 +71,14 @@ func New(dir string, limits Limits) *Store {
 
 // Record notes a station's state for the second that wall is in, unless it already has.
 func (s *Store) Record(wall time.Time, now time.Duration, id uint32, source Source) {
-	status, at := source.Status(now), wall.Unix()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	c := s.open[id]
-	if status.Cameras == 0 || c != nil && c.end() == at+1 {
+	c, at := s.open[id], wall.Unix()
+	if c != nil && c.end() == at+1 {
+		return
+	}
+	status := source.Status(now)
+	if status.Cameras == 0 {
 		return
 	}
 	// Stations end their chunks in different seconds, to spread the work.
@@ -135,12 +138,12 @@ func (s *Store) Read(q Query) ([]Second, error) {
 }
 
 // Merge returns one Second for each of the query's, from the replica that was most up to date, or a gap.
-func Merge(q Query, records ...[]Second) []Second {
+func Merge(q Query, records []Second) []Second {
 	merged := make([]Second, q.To-q.From+1)
 	for i := range merged {
 		merged[i] = Second{At: q.From + int64(i), Why: WhyGap}
 	}
-	for _, second := range slices.Concat(records...) {
+	for _, second := range records {
 		if second.At < q.From || second.At > q.To {
 			continue
 		}

@@ -1,6 +1,7 @@
 package history_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -34,7 +35,7 @@ func (r replica) Status(time.Duration) station.Status {
 
 func (r replica) VisitCameras(now time.Duration, visit func(*station.CameraStatus)) {
 	for id := uint32(1); id <= 2; id++ {
-		status := station.CameraStatus{Camera: inventory.Camera{ID: id}, Rate: rateAt(int64(now), id), Why: station.WhyPrice, Incident: now%2 == 0}
+		status := station.CameraStatus{Camera: inventory.Camera{Name: fmt.Sprint("gate-", id)}, Rate: rateAt(int64(now), id), Why: station.WhyPrice, Incident: now%2 == 0}
 		if r.stale {
 			status.Rate, status.Why = lease.Floor, station.WhyLapsed
 		}
@@ -53,16 +54,16 @@ func record(t *testing.T, store *history.Store, source replica, from, to int64) 
 }
 
 func read(t *testing.T, from, to int64, stores ...*history.Store) []history.Second {
-	query := history.Query{Station: 5, Camera: 2, From: from, To: to}
-	var records [][]history.Second
+	query := history.Query{Station: 5, Camera: "Gate-2", From: from, To: to}
+	var records []history.Second
 	for _, store := range stores {
 		seconds, err := store.Read(query)
 		if err != nil {
 			t.Fatal(err)
 		}
-		records = append(records, seconds)
+		records = append(records, seconds...)
 	}
-	return history.Merge(query, records...)
+	return history.Merge(query, records)
 }
 
 func TestReplicasFillEachOthersGaps(t *testing.T) {

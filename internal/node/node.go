@@ -23,6 +23,7 @@ import (
 	"example.com/tidegate/internal/controller"
 	"example.com/tidegate/internal/directory"
 	"example.com/tidegate/internal/eventloop"
+	"example.com/tidegate/internal/history"
 	"example.com/tidegate/internal/mesh"
 	"example.com/tidegate/internal/record"
 	"example.com/tidegate/internal/store"
@@ -53,6 +54,7 @@ type Node struct {
 	Secret   wire.Secret
 	Log      *slog.Logger
 	Mesh     *mesh.Mesh
+	History  *history.Store
 
 	core   *controller.Core
 	loop   *eventloop.Loop
@@ -71,6 +73,7 @@ func Open(settings config.Controller, options Options) (_ *Node, err error) {
 		writes: make(chan []store.Record, 1), inbox: make(chan struct{}, inboxSize)}
 	n.life, n.end = context.WithCancel(context.Background())
 	n.faults.Store(&options.Faults)
+	n.History = newHistory(settings)
 	defer func() {
 		if err != nil {
 			n.Close()
@@ -158,6 +161,7 @@ func (n *Node) Run(ctx context.Context, handler http.Handler) error {
 	group.Go(func() error { return n.loop.Run(life) })
 	group.Go(func() error { return n.Mesh.Serve(n.peers, handler) })
 	group.Go(func() error { n.write(); return nil })
+	group.Go(func() error { n.keepHistory(); return nil })
 	n.Log.Info("started", "control", n.core.Addr(), "peer", n.peers.Addr().String())
 	select {
 	case <-ctx.Done():

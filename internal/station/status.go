@@ -122,11 +122,14 @@ func (s *Station) VisitCameras(now time.Duration, visit func(*CameraStatus)) {
 			Silent:       !c.reachable(now), Unleased: c.service.starved || account.Ladder[0] == 0 || rung == lease.Rungs,
 			SinceHeard: now - c.heard, Samples: c.bid.learner.Samples(),
 		}
+		if c.boot == 0 && s.leading {
+			status.Ladder = lease.Ladder{} // the ledger keeps its share, but no grant can be addressed to it
+		}
 		if rung < lease.Rungs {
-			status.Granted = max(account.Ladder[rung], lease.Floor)
+			status.Granted = max(status.Ladder[rung], lease.Floor)
 		}
 		status.Rate = status.Granted
-		if rung == 0 && l.Note.Limit > 0 && account.Ladder[0] > 0 {
+		if rung == 0 && l.Note.Limit > 0 && status.Ladder[0] > 0 {
 			status.Rate = account.Ladder.Under(l.Note.Limit, levels, floors)
 		}
 		if _, paused := slices.BinarySearch(l.Note.Paused, c.ID); paused && rung == 0 {
