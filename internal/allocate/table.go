@@ -28,7 +28,6 @@ type Table struct {
 type camera struct {
 	ladder   lease.Ladder // from the last fill
 	steady   [lease.Rungs]window
-	min, max lease.Rate
 	count    uint8
 	steps    [maxSteps]step // ranks never rise along steps[:count]
 }
@@ -41,20 +40,17 @@ func (t *Table) Resize(slots int) {
 	for slot := slots; slot < len(t.cameras); slot++ {
 		t.Set(slot, Bid{})
 	}
-	t.cameras = t.cameras[:min(slots, len(t.cameras))]
-	for len(t.cameras) < slots {
-		t.cameras = append(t.cameras, camera{min: lease.Floor, max: lease.Floor})
-	}
+	t.cameras = append(t.cameras, make([]camera, max(slots-len(t.cameras), 0))...)[:slots]
 }
 
 // Set replaces the bid in a slot.
 func (t *Table) Set(slot int, bid Bid) {
 	c := &t.cameras[slot]
 	t.tally(c, -1)
-	c.max = min(max(bid.Max, lease.Floor), lease.Ceiling)
-	c.min = min(max(bid.Min, lease.Floor), c.max)
-	steps := appendEnvelope(c.steps[:0], bid, lease.Floor, c.min, tier)
-	steps = appendEnvelope(steps, bid, c.min, c.max, 0)
+	most := min(max(bid.Max, lease.Floor), lease.Ceiling)
+	least := min(max(bid.Min, lease.Floor), most)
+	steps := appendEnvelope(c.steps[:0], bid, lease.Floor, least, tier)
+	steps = appendEnvelope(steps, bid, least, most, 0)
 	c.count = uint8(len(steps))
 	c.stick()
 	t.tally(c, +1)

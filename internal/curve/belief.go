@@ -127,6 +127,6 @@ func (b *belief) expect(c *Curve, change float32, p *prior) {
 	}
 	scale := (1 - change) / total
 	for i := range c {
-		c[i] = scale*(c[i]+bias) + (scale*typical+change)*p.typical.curve[i]
+		c[i] = clamp(scale*(c[i]+bias)+(scale*typical+change)*p.typical.curve[i], leastAccuracy, mostAccuracy)
 	}
 }

@@ -52,30 +52,31 @@ func steepen(low, high float64) func(int, *group) {
 var cases = []struct {
 	name   string
 	scale  int
+	limit  float64 // percent lost: about half as much again as is usual
 	change func(index int, g *group)
 }{
-	{"plain", 15, func(int, *group) {}},
-	{"small", 1, func(int, *group) {}},
-	{"still", 15, func(_ int, g *group) { g.sceneEvery = 0 }},
-	{"restless", 15, func(_ int, g *group) { g.sceneEvery = 10 * time.Second }},
-	{"shift", 15, func(i int, g *group) {
+	{"plain", 15, 0.15, func(int, *group) {}},
+	{"small", 1, 0.25, func(int, *group) {}},
+	{"still", 15, 0.06, func(_ int, g *group) { g.sceneEvery = 0 }},
+	{"restless", 15, 0.5, func(_ int, g *group) { g.sceneEvery = 10 * time.Second }},
+	{"shift", 15, 0.3, func(i int, g *group) {
 		if i == 0 {
 			g.surge = hills(1.2, 3, 1, 2)
 		}
 	}},
-	{"surge", 15, func(i int, g *group) {
+	{"surge", 15, 1.5, func(i int, g *group) {
 		if i == 0 {
 			g.surge = hills(0.3, 2.5, 4, 6)
 		}
 	}},
-	{"exact", 15, func(_ int, g *group) { g.noise = 0 }},
-	{"noisy", 15, func(_ int, g *group) { g.noise = 0.1 }},
-	{"uneven", 15, func(_ int, g *group) { g.noise, g.noiseSpread = 0.02, 5 }},
-	{"biased", 15, func(_ int, g *group) { g.bias = 0.05 }},
-	{"wild", 15, func(_ int, g *group) { g.wild = 0.05 }},
-	{"cliffs", 15, steepen(4, 6)},
-	{"any-steep", 15, steepen(1, 6)},
-	{"same-hill", 15, func(i int, g *group) { g.draw = always(hill(0.9, 1/float64(1+i), 2)) }},
-	{"same-stairs", 15, func(i int, g *group) { g.draw = always(staircase(rand.New(rand.NewPCG(uint64(i), 0)))) }},
-	{"own-stairs", 15, func(_ int, g *group) { g.draw = staircase }},
+	{"exact", 15, 0.08, func(_ int, g *group) { g.noise = 0 }},
+	{"noisy", 15, 0.7, func(_ int, g *group) { g.noise = 0.1 }},
+	{"uneven", 15, 0.3, func(_ int, g *group) { g.noise, g.noiseSpread = 0.02, 5 }},
+	{"biased", 15, 0.18, func(_ int, g *group) { g.bias = 0.05 }},
+	{"wild", 15, 0.2, func(_ int, g *group) { g.wild = 0.05 }},
+	{"cliffs", 15, 0.6, steepen(4, 6)},
+	{"any-steep", 15, 0.5, steepen(1, 6)},
+	{"same-hill", 15, 0.08, func(i int, g *group) { g.draw = always(hill(0.9, 1/float64(1+i), 2)) }},
+	{"same-stairs", 15, 0.35, func(i int, g *group) { g.draw = always(staircase(rand.New(rand.NewPCG(uint64(i), 0)))) }},
+	{"own-stairs", 15, 5.5, func(_ int, g *group) { g.draw = staircase }},
 }

@@ -13,6 +13,9 @@ import (
 // Points is the size of the rate grid.
 const Points = 64
 
+// Noise and bias may carry an honest sample beyond 0 or 1, but not this far.
+const leastAccuracy, mostAccuracy = -0.5, 1.5
+
 // Curve is the accuracy at each of [Rates], with straight lines between them.
 type Curve [Points]float32
 

@@ -2,6 +2,10 @@ package curve
 
 import "math"
 
+// wander is the variance that each parameter of a hypothesis gains at each sample. It lets a curve drift, and outweighs
+// the rounding errors that would otherwise, after hours, make a variance negative.
+const wander = 2e-7
+
 // sample is one measurement, with what the hypotheses need to weigh it.
 type sample struct {
 	place
@@ -52,5 +56,5 @@ func (s *standing) weigh(x *sample, predicted, variance float32) (step, shrink f
 	s.weight *= likelihood
 	s.wild += 1 - trust
 	s.noise += trust * x.noise * precision * (squared - 1)
-	return trust * miss * precision, trust * precision * (1 - (1-trust)*squared)
+	return trust * miss * precision, trust * precision * max(1-(1-trust)*squared, 0)
 }

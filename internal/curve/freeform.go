@@ -43,12 +43,13 @@ func (f *freeform) observe(x *sample, typical *typical) {
 		gain[i] = (1-part)*f.spread[k][i] + part*f.spread[k+1][i]
 	}
 	step, shrink := f.weigh(x, typical.curve.at(x.place)+(1-part)*f.mean[k]+part*f.mean[k+1],
-		max((1-part)*gain[k]+part*gain[k+1], 0)+roughness*roughness)
+		(1-part)*gain[k]+part*gain[k+1]+roughness*roughness)
 	for i := range gain {
 		f.mean[i] += step * gain[i]
 		for j := range gain {
-			f.spread[i][j] -= shrink * gain[i] * gain[j]
+			f.spread[i][j] -= gain[i] * gain[j] * shrink
 		}
+		f.spread[i][i] += wander
 	}
 }
 

@@ -11,6 +11,11 @@ func (v vector) dot(o vector) float32 {
 	return v.top*o.top + v.middle*o.middle + v.logSteep*o.logSteep + v.bias*o.bias
 }
 
+// plausible bounds a vector. Samples that no curve explains would otherwise drive it away, and the pool's prior with it.
+func (v vector) plausible() vector {
+	return vector{clamp(v.top, -0.5, 2), clamp(v.middle, -5, 4), clamp(v.logSteep, -2, 3), clamp(v.bias, -1, 1)}
+}
+
 // covariance is a symmetric matrix over vectors. Each field is named by the initials of its row and column.
 type covariance struct{ tt, tm, ts, tb, mm, ms, mb, ss, sb, bb float32 }
 
@@ -49,9 +54,11 @@ type fit struct {
 // observe is the Kalman update for a sample whose prediction changes with the vector by the gradient.
 func (f *fit) observe(x *sample, predicted float32, gradient vector, extraVariance float32) {
 	gain := f.spread.times(gradient)
-	step, shrink := f.weigh(x, predicted, max(gain.dot(gradient), 0)+extraVariance)
-	f.mean = f.mean.plus(step, gain)
-	f.spread.addSquare(-shrink, gain)
+	step, shrink := f.weigh(x, predicted, gain.dot(gradient)+extraVariance)
+	f.mean = f.mean.plus(step, gain).plausible()
+	c := &f.spread
+	c.addSquare(-shrink, gain)
+	c.tt, c.mm, c.ss, c.bb = c.tt+wander, c.mm+wander, c.ss+wander, c.bb+wander
 }
 
 // merge replaces f by the one Gaussian that has the mean and spread of both.

@@ -53,8 +53,7 @@ func (p *Pool) NewLearner() *Learner {
 
 // Observe takes a sample that was measured at the given time. It ignores nonsense, and samples beyond four a second.
 func (l *Learner) Observe(at time.Duration, rate lease.Rate, accuracy float64) {
-	// Noise may carry an honest sample beyond 0 or 1.
-	if !(accuracy > -0.5 && accuracy < 1.5) || rate <= 0 || !l.admit(at) {
+	if !(accuracy > leastAccuracy && accuracy < mostAccuracy) || rate <= 0 || !l.admit(at) {
 		return
 	}
 	const shortestGap, longestGap = 0.01, 60

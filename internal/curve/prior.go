@@ -17,6 +17,10 @@ const (
 	leastTopSpread, leastLogSteepSpread, leastBiasSpread = 0.02, 0.2, 0.002
 	typicalTopSpread, typicalBiasSpread                  = 0.01, 0.003
 
+	// However unlike they have been, it is not expected to differ by more, or prior and beliefs could widen each other
+	// without end.
+	mostSpread = 0.8
+
 	// A sigmoid passes this much of its share to each neighbour.
 	shareSpill = 0.1
 	// There are many shares to learn, so the assumption about them counts for more.
@@ -50,7 +54,7 @@ func (m *moments) fade(keep float32) { *m = moments{m.weight * keep, m.sum * kee
 func (m moments) estimate(weight, assumed, spread, leastSpread float32) (mean, variance float32) {
 	m.add(weight, assumed, spread*spread)
 	mean = m.sum / m.weight
-	return mean, max(m.squares/m.weight-mean*mean, leastSpread*leastSpread)
+	return mean, clamp(m.squares/m.weight-mean*mean, leastSpread*leastSpread, mostSpread*mostSpread)
 }
 
 // census sums what a group's cameras believe, weighted by the seconds for which they believed it.

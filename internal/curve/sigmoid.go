@@ -5,14 +5,11 @@ import "math"
 // blur is the factor by which doubt about a logistic function's argument flattens it on average.
 func blur(variance float32) float32 { return 1 / sqrt(1+math.Pi/8*variance) }
 
-// steepness is bounded so that no run of samples can make a fit overflow.
-func (f *fit) steepness() float32 { return exp(clamp(f.mean.logSteep, -2, 3)) }
-
 // observeSigmoid updates a fit whose shape is the logistic function.
 func (f *fit) observeSigmoid(x *sample) {
-	steep := f.steepness()
+	steep := exp(f.mean.logSteep)
 	u := steep * (x.logRate - f.mean.middle)
-	flatten := blur(max(steep*steep*f.spread.mm-2*steep*u*f.spread.ms+u*u*f.spread.ss, 0))
+	flatten := blur(steep*steep*f.spread.mm - 2*steep*u*f.spread.ms + u*u*f.spread.ss)
 	height := 1 / (1 + exp(-flatten*u))
 	slope := f.mean.top * flatten * height * (1 - height)
 	f.observe(x, f.mean.top*height+f.mean.bias, vector{height, -slope * steep, slope * u, 1}, 0)
@@ -20,8 +17,8 @@ func (f *fit) observeSigmoid(x *sample) {
 
 // addSigmoid adds the fit's expected curve, times its weight.
 func (f *fit) addSigmoid(c *Curve) {
-	steep := f.steepness()
-	steep *= blur(steep * steep * max(f.spread.mm, 0))
+	steep := exp(f.mean.logSteep)
+	steep *= blur(steep * steep * f.spread.mm)
 	odds, ratio := float64(exp(-steep*(logFloor-f.mean.middle))), math.Exp(-float64(steep)*gridStep)
 	top := f.weight * f.mean.top
 	for i := range c {

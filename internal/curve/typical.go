@@ -61,7 +61,7 @@ func (t *typical) refit(base *Curve) {
 		departure, allowed = system.solve(), tightBend
 	}
 	for i := range t.curve {
-		t.curve[i] = base[i] + float32(departure[i])
+		t.curve[i] = clamp(base[i]+float32(departure[i]), leastAccuracy, mostAccuracy)
 	}
 }
 

@@ -73,8 +73,11 @@ func (s *Station) enrol(now time.Duration) {
 		if c == nil || c.KeyGeneration != entry.KeyGeneration {
 			c = &camera{
 				key:   s.config.Secret.CameraKey(s.config.ID, entry.ID, entry.KeyGeneration),
-				heard: now, demand: lease.Ceiling, bid: bid{learner: pools[entry.Group].NewLearner()},
+				heard: now, demand: lease.Ceiling,
 			}
+		}
+		if c.bid.learner == nil || c.Group != entry.Group {
+			c.bid.learner = pools[entry.Group].NewLearner()
 		}
 		c.Camera, c.slot, c.bid.placed = entry, slot, allocate.Bid{}
 		cameras[slot], byID[entry.ID] = c, c
