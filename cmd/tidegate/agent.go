@@ -19,7 +19,7 @@ type agentCommand struct {
 	Config   string         `required:"" type:"existingfile" placeholder:"FILE" help:"The camera's settings, with its key."`
 	Detector netip.AddrPort `required:"" placeholder:"IP:PORT" help:"Where the video goes."`
 	RTP      netip.AddrPort `default:"127.0.0.1:5004" help:"Where the encoder sends its RTP."`
-	API      netip.AddrPort `default:"127.0.0.1:7480" help:"The local HTTP interface: the encoder's rate, samples, incidents."`
+	API      netip.AddrPort `default:"127.0.0.1:7490" help:"The local HTTP interface: the encoder's rate, samples, incidents."`
 	Relay    netip.AddrPort `placeholder:"IP:PORT" help:"The station's relay, if it has one."`
 	Codec    camera.Codec   `default:"h264" help:"h264, h265, or intra for any other."`
 	Deadline time.Duration  `default:"500ms" help:"How old a frame may be when it reaches the detector."`

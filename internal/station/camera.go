@@ -75,6 +75,9 @@ func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, held
 	}
 	s.estimator.ReportDelay(now, max(delay-held, 0))
 	s.brake.news = true
+	if r.Starved && c.route.Relayed && !from.Relayed { // the relay may be gone, and the top rungs are about to end
+		s.epoch.due = min(s.epoch.due, s.epoch.stamped+hurriedEpoch)
+	}
 	s.watchService(now, c, from, r.Starved, now-delay)
 	c.latest, c.route, c.heard, c.newest = r.Clock, from, now, r.Newest
 	c.takeDemand(r.Demand)
