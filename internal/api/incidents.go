@@ -109,6 +109,7 @@ func (s *Server) incident(ctx context.Context, remote Remote[order, []station.An
 	for _, name := range found.Unknown {
 		result.add(IncidentAnswer{Camera: name, Refusal: "unknown_camera"})
 	}
+	s.refusedOrders.Add(uint64(result.Refused))
 	s.auditIncident(ctx, target, result, lasts)
 	return result, nil
 }

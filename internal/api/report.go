@@ -26,6 +26,8 @@ type nodeReport struct {
 	Node           NodeStatus
 	LeadsDirectory bool
 	Stations       []stationReport
+
+	stats controller.Stats // for this node's own metrics
 }
 
 type stationReport struct {
@@ -33,6 +35,8 @@ type stationReport struct {
 	Leading bool
 	Seq     lease.Seq
 	Version uint64 // of the inventory in its ledger
+
+	counts station.Counts // for this node's own metrics
 }
 
 // fresherThan prefers the later term, whose leader may have replaced one that does not know it yet.
@@ -50,7 +54,7 @@ func (s *Server) report(ctx context.Context, _ struct{}) (nodeReport, error) {
 			hosted = append(hosted, id)
 		}
 		group, _ := core.Replicas().Status(directory.Group)
-		return nodeReport{Node: describeNode(core), LeadsDirectory: group.Leading}
+		return nodeReport{Node: describeNode(core), LeadsDirectory: group.Leading, stats: core.Stats()}
 	})
 	if err != nil {
 		return nodeReport{}, err
@@ -137,7 +141,7 @@ func describeStation(core *controller.Core, id uint32, st station.Status) statio
 	raised.raise(st.MeterSilent, "meter_silent", "the meter is silent, so capacity is judged from the cameras' reports")
 	raised.raise(st.Unleased > 0, "cameras_unleased", "%d of %d cameras have no grant", st.Unleased, st.Cameras)
 	raised.raise(st.Silent > 0, "cameras_silent", "%d of %d cameras are not heard", st.Silent, st.Cameras)
-	return stationReport{Status: status, Leading: st.Leading, Seq: st.Seq, Version: st.InventoryVersion}
+	return stationReport{Status: status, Leading: st.Leading, Seq: st.Seq, Version: st.InventoryVersion, counts: st.Counts}
 }
 
 func milliseconds(d time.Duration) float64 { return float64(d.Microseconds()) / 1000 }

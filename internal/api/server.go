@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -18,6 +19,7 @@ import (
 
 	"example.com/tidegate/internal/directory"
 	"example.com/tidegate/internal/node"
+	"example.com/tidegate/internal/web"
 )
 
 const (
@@ -37,6 +39,8 @@ type Server struct {
 	read   Remote[struct{}, []byte]
 	find   Remote[selector, selection]
 	latest statusCache
+
+	refusedOrders atomic.Uint64 // cameras of operators' incidents
 }
 
 // New makes the API of a node. Other packages may add routes until it serves.
@@ -52,10 +56,11 @@ func New(n *node.Node) *Server {
 	s.find = NewRemote(s, "find", s.findHere)
 	for _, mount := range []func(){
 		s.mountHealth, s.mountStatus, s.mountCameras, s.mountIncidents, s.mountSamples, s.mountHistory,
-		s.mountInventory, s.mountKeys, s.mountTokens, s.mountAudit, s.mountBackup, s.mountReconcile,
+		s.mountInventory, s.mountKeys, s.mountTokens, s.mountAudit, s.mountBackup, s.mountMetrics, s.mountReconcile,
 	} {
 		mount()
 	}
+	web.Mount(s.Mux)
 	return s
 }
 

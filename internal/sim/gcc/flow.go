@@ -14,11 +14,11 @@ import (
 )
 
 const (
+	feedbackEvery = 50 * time.Millisecond
+
 	counterExtension    = 1
 	counterExtensionURI = "http://www.ietf.org/id/draft-holmer-rmcat-transport-wide-cc-extensions-01"
 )
-
-var feedbackEvery = time.Duration(knob("FEEDBACK", 100)) * time.Millisecond
 
 // payload lends its length to every packet.
 var payload [video.MaxPacket]byte

@@ -68,9 +68,9 @@ func New(network actor.Network, config Config) (*Host, error) {
 	return h, err
 }
 
-// startingRate is an even share of half the link's maximum, which an operator could configure without foresight.
+// startingRate is an even share of a quarter of the link's maximum. Flows that start into congestion stay uneven.
 func (h *Host) startingRate() lease.Rate {
-	return clamp(lease.Rate(knob("INIT", 0.5) * float64(h.config.Station.Link.Max) / float64(len(h.cameras))))
+	return clamp(h.config.Station.Link.Max / lease.Rate(4*len(h.cameras)))
 }
 
 func clamp(rate lease.Rate) lease.Rate { return min(max(rate, lease.Floor), lease.Ceiling) }

@@ -67,7 +67,7 @@ function seriesFor(line, unit) {
     fill: line.look === "area" ? colour(line.colour, 0.12) : undefined,
     points: { show: line.look === "dot", size: 9, fill: colour(line.colour) },
     value: (plot, value, series, index) => {
-      const shown = index == null ? plot.data[series]?.findLast((v) => v != null) : value;
+      const shown = index == null ? Array.from(plot.data[series] ?? []).findLast((v) => v != null) : value;
       return shown == null ? "–" : `${figure(shown)} ${unit}`;
     },
   };

@@ -1,0 +1,12 @@
+# Scrape every node: each reports only itself and the stations that it hosts.
+rule_files: [alerts.yml]
+scrape_configs:
+  - job_name: tidegate
+    scrape_interval: 10s
+    scheme: https
+    tls_config:
+      ca_file: /etc/prometheus/tidegate/ca.pem
+    authorization:
+      credentials_file: /etc/prometheus/tidegate/read.token
+    static_configs:
+      - targets: ["n1.example.net:7402", "n2.example.net:7402", "n3.example.net:7402"]
