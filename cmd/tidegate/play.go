@@ -10,6 +10,7 @@ import (
 	"example.com/tidegate/internal/sim"
 	"example.com/tidegate/internal/sim/plan"
 	"example.com/tidegate/internal/sim/process"
+	"example.com/tidegate/internal/sim/scenario"
 )
 
 func init() {
@@ -20,32 +21,36 @@ func init() {
 type prepareCommand struct {
 	runChoice
 	StationHosts []netip.Addr `and:"hosts" placeholder:"IP" help:"The machines for the cameras, links and meters. The first collects the results."`
-	NodeHosts    []netip.Addr `and:"hosts" placeholder:"IP" help:"The machines for the controllers."`
+	NodeHosts    []netip.Addr `and:"hosts" xor:"mode" placeholder:"IP" help:"The machines for the controllers."`
 	Port         uint16       `default:"7600" help:"The first of the ports that each of those machines uses."`
 }
 
-func (c *prepareCommand) Run() error {
+func (c *prepareCommand) Run(ctx context.Context) error {
 	s, err := c.load()
 	if err != nil {
 		return err
 	}
-	var layout plan.Layout
 	if len(c.StationHosts) == 0 {
-		layout, err = process.LocalLayout(s)
+		_, err = sim.PrepareLocal(ctx, sim.Options{Scenario: s, Policy: c.Policy, Out: c.Out, Cluster: c.Cluster})
 	} else {
-		layout, err = process.SharedLayout(s, c.NodeHosts, c.StationHosts, c.Port)
+		err = c.share(s)
 	}
+	if err == nil {
+		fmt.Printf("Prepared %s. On each machine of the run, give a copy of it to: tidegate play\n", c.Out)
+	}
+	return err
+}
+
+func (c *prepareCommand) share(s *scenario.Scenario) error {
+	layout, err := process.SharedLayout(s, c.NodeHosts, c.StationHosts, c.Port)
 	if err != nil {
 		return err
 	}
 	if err := sim.Claim(c.Out); err != nil {
 		return err
 	}
-	if _, err := process.Prepare(c.Out, s, c.Policy, layout); err != nil {
-		return err
-	}
-	fmt.Printf("Prepared %s. On each machine of the run, give a copy of it to: tidegate play\n", c.Out)
-	return nil
+	_, err = process.Prepare(c.Out, s, c.Policy, layout)
+	return err
 }
 
 type playCommand struct {

@@ -19,6 +19,7 @@ func init() {
 type scenarioChoice struct {
 	Scenario string  `arg:"" help:"A scenario file, or the name of a built-in one."`
 	Seed     *uint64 `placeholder:"N" help:"Use this seed instead of the scenario's."`
+	Cluster  string  `type:"existingdir" xor:"mode" placeholder:"DIR" help:"Load the running cluster for which init wrote this directory, instead of starting one. It must have no other stations."`
 }
 
 // runChoice is what sim and prepare are asked to play.
@@ -50,7 +51,7 @@ func (c *simCommand) Run(ctx context.Context) error {
 	narrator := sim.NewNarrator(os.Stderr, s)
 	narrator.Introduce(c.Policy)
 	outcome, err := sim.Run(ctx, sim.Options{
-		Scenario: s, Policy: c.Policy, Virtual: c.Virtual, Out: c.Out, Progress: narrator.Progress,
+		Scenario: s, Policy: c.Policy, Virtual: c.Virtual, Out: c.Out, Cluster: c.Cluster, Progress: narrator.Progress,
 		Processes: process.Options{ControllerCores: int(c.ControllerCores), OnNode: narrator.Node},
 	})
 	if err != nil {

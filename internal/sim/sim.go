@@ -30,6 +30,8 @@ type Options struct {
 	Virtual  bool
 	// Out is the folder for the records and the results. A virtual run with none keeps its records in memory.
 	Out string
+	// Cluster, if set, is the directory that init wrote for a running cluster, to use instead of starting one.
+	Cluster string
 	// Progress, if set, hears after each second how much has been played.
 	Progress func(played time.Duration)
 	// Processes is for a run that is not virtual. The program defaults to this one.
@@ -40,11 +42,6 @@ type Options struct {
 func Run(ctx context.Context, options Options) (outcome *plan.Outcome, err error) {
 	if options.Progress == nil {
 		options.Progress = func(time.Duration) {}
-	}
-	if options.Out != "" {
-		if err := Claim(options.Out); err != nil {
-			return nil, err
-		}
 	}
 	switch {
 	case !options.Virtual:
@@ -63,6 +60,9 @@ func Run(ctx context.Context, options Options) (outcome *plan.Outcome, err error
 func runVirtual(ctx context.Context, options Options) (*plan.Outcome, error) {
 	records := record.Memory()
 	if options.Out != "" {
+		if err := Claim(options.Out); err != nil {
+			return nil, err
+		}
 		records = record.Folder(options.Out)
 	}
 	world, err := virtual.New(options.Scenario, virtual.Options{Policy: options.Policy, Records: records, Parallel: true})
@@ -73,19 +73,30 @@ func runVirtual(ctx context.Context, options Options) (*plan.Outcome, error) {
 }
 
 func runProcesses(ctx context.Context, options Options) (*plan.Outcome, error) {
-	if options.Out == "" {
-		return nil, errors.New("a run on real processes needs a folder")
-	}
-	layout, err := process.LocalLayout(options.Scenario)
-	if err != nil {
-		return nil, err
-	}
-	folder, err := process.Prepare(options.Out, options.Scenario, options.Policy, layout)
+	folder, err := PrepareLocal(ctx, options)
 	if err != nil {
 		return nil, err
 	}
 	options.Processes.Progress = options.Progress
 	return folder.Play(ctx, options.Processes)
+}
+
+// PrepareLocal writes the folder of a run on this machine's real processes.
+func PrepareLocal(ctx context.Context, options Options) (*process.Folder, error) {
+	if options.Cluster != "" && options.Policy != plan.Tidegate {
+		return nil, fmt.Errorf("the policy %s has no use for a cluster", options.Policy)
+	}
+	layout, err := process.LocalLayout(options.Scenario)
+	if err != nil {
+		return nil, err
+	}
+	if err := Claim(options.Out); err != nil {
+		return nil, err
+	}
+	if options.Cluster != "" {
+		return process.Attach(ctx, options.Out, options.Scenario, layout, options.Cluster)
+	}
+	return process.Prepare(options.Out, options.Scenario, options.Policy, layout)
 }
 
 // Claim makes an empty folder for a run. It replaces an earlier run's files, and never anybody else's.

@@ -32,7 +32,7 @@ func (m *Member) setOrigin(ctx context.Context) (time.Duration, error) {
 			return 0, err
 		}
 	}
-	for len(m.config.Plan.Nodes) > 0 && !m.config.Plan.Settled(m.Leaders(ctx, atPresent)) {
+	for len(m.config.Plan.Nodes) > 0 && !m.Leaders(ctx, atPresent).AllLead() {
 		if err := rest(ctx); err != nil {
 			return 0, err
 		}

@@ -72,12 +72,7 @@ func (p *Plan) ranked(station int, leaders Leaders) []int {
 	return slices.Concat(first, running, down)
 }
 
-// Settled says whether every station is led by the node that should lead it.
-func (p *Plan) Settled(leaders Leaders) bool {
-	for station, claim := range leaders.Claims {
-		if claim.Term == 0 || claim.Node != p.Stations[station].Replicas[0] {
-			return false
-		}
-	}
-	return true
+// AllLead says whether every station has a leader.
+func (l Leaders) AllLead() bool {
+	return !slices.ContainsFunc(l.Claims, func(claim Claim) bool { return claim.Term == 0 })
 }

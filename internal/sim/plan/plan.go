@@ -38,6 +38,8 @@ type Plan struct {
 	FirstPort uint16 // of the nodes on each host, and of each link on its LAN
 	Nodes     []Node // none under a peer's policy
 	Stations  []Station
+	// Attached says that the nodes belong to a cluster that somebody else runs, so they leave no records.
+	Attached bool
 	// Hosts are the machines that share the run, those with stations first. There are none if one plays it all.
 	Hosts []netip.Addr
 }
@@ -152,7 +154,9 @@ func (p *Plan) Directory() *directory.State {
 // Manifest describes the run to the checker.
 func (p *Plan) Manifest() record.Manifest {
 	manifest := record.Manifest{Scope: record.NoPromises, Duration: p.Scenario.Duration}
-	if p.Policy == Tidegate {
+	if p.Attached {
+		manifest.Scope = record.GrantsOnly
+	} else if p.Policy == Tidegate {
 		manifest.Scope = record.AllPromises
 	}
 	for i := range p.Stations {

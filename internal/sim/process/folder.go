@@ -24,6 +24,8 @@ import (
 const (
 	planFile    = "plan.json"
 	planVersion = 1
+	// localMachine names the records of a run that one machine plays.
+	localMachine = "local"
 )
 
 // Files are the patterns of all that a run on real processes adds to its folder, besides the records.
@@ -50,20 +52,38 @@ func Prepare(dir string, s *scenario.Scenario, policy plan.Policy, layout plan.L
 	if err != nil {
 		return nil, err
 	}
-	f := &Folder{Plan: p}
+	f, err := write(dir, p)
+	if err != nil || len(p.Nodes) == 0 {
+		return f, err
+	}
+	cluster := config.Cluster{Secrets: secrets, State: p.Directory(), Listen: func(node directory.Node) config.Listen {
+		at := p.Nodes[plan.Index(node.ID)]
+		return config.Listen{Control: at.Control, Peer: at.Peer, API: at.API}
+	}}
+	return f, cluster.Write(f.ClusterDir())
+}
+
+func write(dir string, p *plan.Plan) (f *Folder, err error) {
+	f = &Folder{Plan: p}
 	if f.Dir, err = filepath.Abs(dir); err != nil {
 		return nil, err
 	}
-	if len(p.Nodes) > 0 {
-		cluster := config.Cluster{Secrets: secrets, State: p.Directory(), Listen: func(node directory.Node) config.Listen {
-			at := p.Nodes[plan.Index(node.ID)]
-			return config.Listen{Control: at.Control, Peer: at.Peer, API: at.API}
-		}}
-		if err := errors.Join(cluster.Write(f.ClusterDir()), f.writeMeters()); err != nil {
-			return nil, err
+	if p.Policy == plan.Tidegate {
+		err = f.writeMeters()
+	}
+	return f, errors.Join(err, record.WriteManifest(f.records(), p.Manifest()), f.save(planFile, storedPlan{planVersion, p}))
+}
+
+// Rewind makes a folder that has been played ready to play again, with the next seed. The nodes keep their disks.
+func (f *Folder) Rewind() error {
+	for _, name := range []string{"records", "tallies", originFile(localMachine)} {
+		if err := os.RemoveAll(f.path(name)); err != nil {
+			return err
 		}
 	}
-	return f, errors.Join(record.WriteManifest(f.records(), p.Manifest()), f.save(planFile, storedPlan{planVersion, p}))
+	f.Plan.Scenario.Seed++
+	_, err := write(f.Dir, f.Plan)
+	return err
 }
 
 func (f *Folder) writeMeters() error {
@@ -135,7 +155,7 @@ type share struct{ nodes, stations []int }
 // shareOf finds what stands on a host. The zero address takes everything.
 func shareOf(p *plan.Plan, host netip.Addr) (s share) {
 	for i, node := range p.Nodes {
-		if !host.IsValid() || node.Control.Addr() == host {
+		if !p.Attached && (!host.IsValid() || node.Control.Addr() == host) {
 			s.nodes = append(s.nodes, i)
 		}
 	}

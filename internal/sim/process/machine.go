@@ -71,7 +71,7 @@ func (f *Folder) newMachine(name string, host netip.Addr, options Options) *mach
 
 // Play runs a whole prepared run on this machine, and then checks and scores it. No process outlives the call.
 func (f *Folder) Play(ctx context.Context, options Options) (*plan.Outcome, error) {
-	m := f.newMachine("local", netip.Addr{}, options)
+	m := f.newMachine(localMachine, netip.Addr{}, options)
 	if err := m.play(ctx, alone{m}); err != nil {
 		return nil, err
 	}
@@ -82,7 +82,7 @@ type alone struct{ *machine }
 
 func (m alone) agreeOrigin(ctx context.Context) error {
 	err := m.await(ctx, "the processes to start and every station to elect a leader", func() bool {
-		return m.allReady() && (len(m.nodes) == 0 || m.folder.Plan.Settled(m.fleet.Leaders()))
+		return m.allReady() && (len(m.share.nodes) == 0 || m.fleet.Leaders().AllLead())
 	})
 	m.origin = m.Now() + startLead
 	return errors.Join(err, m.records().WriteClock(record.Clock{Origin: m.origin}))
