@@ -39,7 +39,7 @@ func (s *Server) mountReconcile() {
 				if in.Body.Discard {
 					keep, detail = state, "discarded what "+node.Name+" kept"
 				}
-				change := state.Reconciled(rand.Uint64(), keep, []*directory.State{kept}, s.Node.Wall())
+				change := state.Reconciled(rand.Uint64(), keep, kept, s.Node.Wall())
 				change.Audit = []directory.Record{s.Record(ctx, "reconcile", detail)}
 				differences, err := directory.Compare(state, change.Adopt)
 				result = ApplyResult{Applied: !in.Body.DryRun, Revision: state.Inventory, Differences: differences}

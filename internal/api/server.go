@@ -103,7 +103,7 @@ func withStatus(err error) error {
 	return huma.Error503ServiceUnavailable(err.Error())
 }
 
-// Run runs the node and serves its API until ctx ends: plain HTTP on a loopback address, and HTTPS on any other.
+// Run runs the node and serves its API until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
 	address := s.Node.Settings.Listen.API
 	listener, err := net.Listen("tcp", address.String())
@@ -111,7 +111,7 @@ func (s *Server) Run(ctx context.Context) error {
 		s.Node.Close()
 		return fmt.Errorf("the API: %w", err)
 	}
-	if !address.Addr().IsLoopback() {
+	if s.Node.Settings.Listen.Secure() {
 		listener = tls.NewListener(listener, &tls.Config{MinVersion: tls.VersionTLS12,
 			GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return s.Node.Certificate() }})
 	}
@@ -123,5 +123,6 @@ func (s *Server) Run(ctx context.Context) error {
 			s.Node.Log.Error("the API has stopped; the stations go on", "error", err)
 		}
 	}()
+	go s.auditCameras(ctx)
 	return s.Node.Run(ctx, s.peers)
 }

@@ -101,11 +101,11 @@ func (c Cluster) servers() []string {
 	var urls []string
 	for _, id := range c.State.Cluster.Members {
 		node, _ := c.State.Node(id)
-		api := c.Listen(node).API
-		url := "http://" + api.String()
-		if !api.Addr().IsLoopback() {
+		listen := c.Listen(node)
+		url := "http://" + listen.API.String()
+		if listen.Secure() {
 			host, _, _ := net.SplitHostPort(node.Peer) // Issue reports a bad address
-			url = "https://" + net.JoinHostPort(host, fmt.Sprint(api.Port()))
+			url = "https://" + net.JoinHostPort(host, fmt.Sprint(listen.API.Port()))
 		}
 		if !slices.Contains(urls, url) {
 			urls = append(urls, url)

@@ -59,8 +59,12 @@ var defaultHistory = History{Days: 7, MaxGB: 20}
 type Listen struct {
 	Control netip.AddrPort `yaml:"control"` // UDP, for cameras and meters
 	Peer    netip.AddrPort `yaml:"peer"`    // TCP, for other nodes
-	API     netip.AddrPort `yaml:"api"`     // plain HTTP on loopback, HTTPS elsewhere
+	API     netip.AddrPort `yaml:"api"`
+	HTTPS   bool           `yaml:"https,omitempty"` // even on loopback
 }
+
+// Secure tells whether the API uses HTTPS, which it always does where other machines can reach it.
+func (l Listen) Secure() bool { return l.HTTPS || !l.API.Addr().IsLoopback() }
 
 // Seed is another node's address.
 type Seed struct {

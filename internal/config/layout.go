@@ -119,5 +119,5 @@ func ListenOn(node directory.Node, exposeAPI bool) Listen {
 	if exposeAPI || node.Control.Addr().IsLoopback() {
 		api = node.Control.Addr()
 	}
-	return Listen{Control: node.Control, Peer: node.Control, API: netip.AddrPortFrom(api, node.Control.Port()+apiOffset)}
+	return Listen{Control: node.Control, Peer: node.Control, API: netip.AddrPortFrom(api, node.Control.Port()+apiOffset), HTTPS: exposeAPI}
 }

@@ -3,6 +3,7 @@ package controller
 import (
 	"time"
 
+	"example.com/tidegate/internal/directory"
 	"example.com/tidegate/internal/lease"
 	"example.com/tidegate/internal/ledger"
 	"example.com/tidegate/internal/ledgerlog"
@@ -70,6 +71,19 @@ func (h *hosted) setLeads(leads bool) {
 		status, _ := h.core.replicas.Status(h.id)
 		tell(Leadership{Station: h.id, Leads: leads, Term: status.Last.Term})
 	}
+}
+
+func (h *hosted) noteIncident(camera string) {
+	if raised := h.core.stations.incidents; len(raised[h.id]) < directory.MaxCameras { // in case nobody takes them
+		raised[h.id] = append(raised[h.id], camera)
+	}
+}
+
+// TakeIncidents lists, by station, the cameras whose own incident requests this node has committed since the last call.
+func (c *Core) TakeIncidents() map[uint32][]string {
+	taken := c.stations.incidents
+	c.stations.incidents = map[uint32][]string{}
+	return taken
 }
 
 // recorder opens a station's ledger log when the node first leads it.

@@ -93,6 +93,9 @@ func (r *registry) ask(now time.Duration) {
 		r.nextAsk = now + askSoon
 	}
 	nodes := slices.Concat(own.Cluster.Members, r.core.config.Seeds)
+	if r.member != nil {
+		nodes = append(nodes, r.core.config.ID)
+	}
 	slices.Sort(nodes)
 	if nodes = slices.Compact(nodes); len(nodes) > 0 {
 		r.asked++

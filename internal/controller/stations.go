@@ -23,14 +23,17 @@ const (
 
 // stations holds the node's replicas of stations, and advances only those that have work.
 type stations struct {
-	core    *Core
-	byID    map[uint32]*hosted
-	timers  timers
-	touched []*hosted // called since they last advanced
-	stale   []uint32  // whose inventory or placement may have changed in the node's copy of the directory
+	core      *Core
+	byID      map[uint32]*hosted
+	timers    timers
+	incidents map[uint32][]string // see TakeIncidents
+	touched   []*hosted           // called since they last advanced
+	stale     []uint32            // whose inventory or placement may have changed in the node's copy of the directory
 }
 
-func newStations(core *Core) stations { return stations{core: core, byID: map[uint32]*hosted{}} }
+func newStations(core *Core) stations {
+	return stations{core: core, byID: map[uint32]*hosted{}, incidents: map[uint32][]string{}}
+}
 
 // Station gives this node's replica of a station, or nil. Its methods take Local time. It will be advanced.
 func (c *Core) Station(id uint32) *station.Station {
@@ -69,7 +72,7 @@ func (s *stations) open(id uint32) *hosted {
 	core := s.core
 	h := &hosted{core: core, id: id, due: actor.Never}
 	config := station.Config{ID: id, Secret: core.config.Secret, Host: h, Random: core.config.Random,
-		Phase: time.Duration(id%phases) * phaseGap, Log: core.log.With("station", id)}
+		OnIncident: h.noteIncident, Phase: time.Duration(id%phases) * phaseGap, Log: core.log.With("station", id)}
 	if core.config.Ledger != nil {
 		config.Recorder = &recorder{core: core, station: id}
 	}

@@ -59,9 +59,9 @@ func (s *State) Restored(nodes []Node, now time.Time) (*State, error) {
 	return next, unplaced.Place(next.Stations)
 }
 
-// Reconciled is the change that ends a disagreement between the directory and nodes' copies of it. The inventory
-// and tokens become those of keep, which is s or one of the copies, as far as it lists them.
-func (s *State) Reconciled(id uint64, keep *State, copies []*State, now time.Time) Change {
+// Reconciled is the change that ends a disagreement between the directory and a node's copy of it. The inventory
+// and tokens become those of keep, which is s or that copy, as far as it lists them.
+func (s *State) Reconciled(id uint64, keep, diverged *State, now time.Time) Change {
 	merged := State{Cluster: s.Cluster, Stations: slices.Clone(s.Stations)}
 	merged.Cluster.Tokens = keep.Cluster.Tokens
 	for _, station := range keep.Stations {
@@ -75,14 +75,10 @@ func (s *State) Reconciled(id uint64, keep *State, copies []*State, now time.Tim
 		kept.Removed = kept.Packed == nil
 		merged.put(&kept)
 	}
-	newest := s.Revision
-	for _, other := range copies {
-		newest = max(newest, other.Revision)
-		for _, station := range other.Stations[min(len(merged.Stations), len(other.Stations)):] {
-			merged.put(&Station{ID: station.ID, Name: station.Name, Removed: true})
-		}
+	for _, station := range diverged.Stations[min(len(merged.Stations), len(diverged.Stations)):] {
+		merged.put(&Station{ID: station.ID, Name: station.Name, Removed: true})
 	}
-	return Change{ID: id, Base: s.Revision, Adopt: merged.renumbered(id, newest, now)}
+	return Change{ID: id, Base: s.Revision, Adopt: merged.renumbered(id, max(s.Revision, diverged.Revision), now)}
 }
 
 // renumbered copies a state to a revision that every node, station and camera will take for new. Changes may have

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"slices"
-	"strings"
 
 	"example.com/tidegate/internal/inventory"
 	"example.com/tidegate/internal/lease"
@@ -33,9 +32,6 @@ type planner struct {
 	lastID   uint32
 	problems Problems
 }
-
-// Fold gives the form in which names are compared.
-func Fold(name string) string { return strings.ToLower(name) }
 
 // Plan works out the change that grants a wish, or returns its Problems. With prune, a list of stations or of
 // cameras that is not empty is complete: what it leaves out is removed.
@@ -81,6 +77,9 @@ func (p *planner) add(stored Station, old inventory.Station) *draft {
 }
 
 func (p *planner) declareStation(row StationRow) error {
+	if err := CheckName("station", row.Name); err != nil {
+		return err
+	}
 	d := p.byName[Fold(row.Name)]
 	if d == nil {
 		p.lastID++
@@ -94,9 +93,12 @@ func (p *planner) declareStation(row StationRow) error {
 }
 
 func (p *planner) declareCamera(row CameraRow, onlyListed bool) error {
+	if err := first(CheckName("station", row.Station), CheckName("camera", row.Name)); err != nil {
+		return err
+	}
 	d := p.byName[Fold(row.Station)]
 	if d == nil || onlyListed && d.source == "" {
-		return first(CheckName("station", row.Station), fmt.Errorf("there is no station %q; list it among the stations", row.Station))
+		return fmt.Errorf("there is no station %q; list it among the stations", row.Station)
 	}
 	i, known := d.cameras[Fold(row.Name)]
 	if !known {

@@ -7,6 +7,8 @@ import (
 	"unicode"
 	"unicode/utf8"
 
+	"golang.org/x/text/unicode/norm"
+
 	"example.com/tidegate/internal/inventory"
 	"example.com/tidegate/internal/lease"
 )
@@ -75,6 +77,9 @@ func (p Problems) Error() string {
 	return strings.Join(p, "\n")
 }
 
+// Fold gives the form in which names are compared, so that names which read the same are the same.
+func Fold(name string) string { return strings.ToLower(norm.NFKC.String(name)) }
+
 // CheckName refuses a name that could not be shown safely or told from another.
 func CheckName(what, name string) error {
 	switch {
@@ -108,7 +113,7 @@ func first(errs ...error) error {
 }
 
 func (r StationRow) fill(station *inventory.Station) error {
-	if err := first(CheckName("station", r.Name), checkRange("max_mbps", r.MaxMbps, lease.Floor.Mbps(), maxLinkMbps)); err != nil {
+	if err := checkRange("max_mbps", r.MaxMbps, lease.Floor.Mbps(), maxLinkMbps); err != nil {
 		return err
 	}
 	setRate(&station.Max, r.MaxMbps)
@@ -121,7 +126,7 @@ func (r StationRow) fill(station *inventory.Station) error {
 
 func (r CameraRow) fill(camera *inventory.Camera) error {
 	low, high := lease.Floor.Mbps(), lease.Ceiling.Mbps()
-	err := first(CheckName("camera", r.Name), checkRange("weight", r.Weight, minWeight, maxWeight),
+	err := first(checkRange("weight", r.Weight, minWeight, maxWeight),
 		checkRange("min_mbps", r.MinMbps, low, high), checkRange("max_mbps", r.MaxMbps, low, high))
 	if err != nil {
 		return err

@@ -30,6 +30,7 @@ type request struct {
 	refuseAt time.Duration
 	answered bool
 	refused  bool       // by this replica
+	novel    bool       // the newest draft is the first to hold it
 	listed   bool       // the camera is in Station.waiting
 	heading  lease.Rate // the camera's wish in the newest draft
 }
@@ -111,10 +112,20 @@ func (s *Station) draftIncidents(now time.Duration, e *ledger.Entry) {
 		if until, found := ordered[c.ID]; found {
 			incident.OrderedUntil = until
 		}
+		c.request.novel = incident.Boot != before.Boot || incident.Request != before.Request
 		if incident != before {
 			e.Incidents = append(e.Incidents, ledger.IncidentChange{Slot: slot, Incident: incident})
 		}
 		c.bid.incident = incident.Active(e.Time)
+	}
+}
+
+// announceIncidents tells of the new requests in an entry that this leader drafted.
+func (s *Station) announceIncidents(e *ledger.Entry) {
+	for _, change := range e.Incidents {
+		if change.Slot < len(s.cameras) && s.cameras[change.Slot].request.novel && s.config.OnIncident != nil {
+			s.config.OnIncident(s.cameras[change.Slot].Name)
+		}
 	}
 }
 

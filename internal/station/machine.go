@@ -43,6 +43,7 @@ func (s *Station) Apply(now time.Duration, seq lease.Seq, data []byte) {
 	}
 	s.sendGrants(now, levels)
 	s.answerOrders()
+	s.announceIncidents(entry)
 }
 
 // Snapshot returns the replicated state.

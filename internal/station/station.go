@@ -47,9 +47,11 @@ type Config struct {
 	Host   Host
 	Random *rand.Rand // for challenges, so it must not repeat across restarts
 	// Phase places epochs on the node's clock. Stations with one phase share disk syncs and peer messages.
-	Phase    time.Duration
-	Recorder Recorder     // optional
-	Log      *slog.Logger // optional
+	Phase time.Duration
+	// OnIncident, if set, hears on the leader that a camera's own request is committed. It must not call the station.
+	OnIncident func(camera string)
+	Recorder   Recorder     // optional
+	Log        *slog.Logger // optional
 }
 
 // Station is a replica.Machine. Call Advance after any other call, and when it asks.

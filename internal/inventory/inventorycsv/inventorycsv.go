@@ -5,6 +5,7 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -26,6 +27,8 @@ var cameraColumns = []sheet.Column{
 	{Name: "min_mbps", Aliases: []string{"min", "minimum", "minimum mbps", "min mbit/s", "min rate", "minimum rate"}, Optional: true},
 	{Name: "max_mbps", Aliases: []string{"max", "maximum", "maximum mbps", "max mbit/s", "max rate", "maximum rate"}, Optional: true},
 }
+
+var sumRow = regexp.MustCompile(`(?i)^((grand |sub-?)?totals?|sum):?$`)
 
 // reader collects a sheet's problems, so that one attempt names them all.
 type reader struct {
@@ -84,6 +87,9 @@ func ReadStations(file string, in io.Reader) (rows []directory.StationRow, ignor
 		return nil, nil, err
 	}
 	for _, row := range r.Rows {
+		if name := row.Text("name"); sumRow.MatchString(name) {
+			r.problems = append(r.problems, row.Errorf("name", "%q looks like a row of sums, not a station; delete the row", name).Error())
+		}
 		if row.Text("max_mbps") == "" {
 			r.problems = append(r.problems, row.Errorf("max_mbps", "is empty").Error())
 		}
