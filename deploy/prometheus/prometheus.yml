@@ -5,8 +5,8 @@ scrape_configs:
     scrape_interval: 10s
     scheme: https
     tls_config:
-      ca_file: /etc/prometheus/tidegate/ca.pem
+      ca_file: /etc/prometheus/tidegate/ca.crt
     authorization:
       credentials_file: /etc/prometheus/tidegate/read.token
     static_configs:
-      - targets: ["n1.example.net:7402", "n2.example.net:7402", "n3.example.net:7402"]
+      - targets: ["n1.example.net:7480", "n2.example.net:7480", "n3.example.net:7480"]

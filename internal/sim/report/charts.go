@@ -83,7 +83,7 @@ func chartsOf(results []*score.Result, station int) []chart {
 		rates.Lines = append(rates.Lines, byPolicy(func(s *score.Series) []float32 { return s.Allowed })...)
 	} else {
 		rates.Lines = slices.DeleteFunc(append(rates.Lines,
-			newLine("committed", "violet", "dashed", first.Committed), newLine("estimated", "amber", "", first.Estimate),
+			newLine("estimated", "amber", "", first.Estimate), newLine("committed", "violet", "dashed", first.Committed),
 			newLine("carried", "green", "", first.Carried), newLine("allowed", "blue", "", first.Allowed),
 		), func(l line) bool { return len(l.Values) == 0 })
 	}

@@ -114,6 +114,13 @@ export const api = {
 };
 
 /**
+ * Says whether a station's delivered rate is known.
+ * @param {StationStatus} station
+ * @returns {boolean}
+ */
+export const metered = (station) => !station.alarms?.some(({ code }) => code === "meter_silent");
+
+/**
  * Puts a failed call in words.
  * @param {unknown} error
  * @returns {string}

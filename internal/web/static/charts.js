@@ -55,10 +55,11 @@ function xLabel(kind, x) {
 
 /**
  * @param {Line} line
- * @param {string} unit
+ * @param {ChartPlan} plan
  * @returns {uPlot.Series}
  */
-function seriesFor(line, unit) {
+function seriesFor(line, { x, unit }) {
+  const live = x === "clock"; // its legend shows the latest values while the pointer is elsewhere
   return {
     label: line.label,
     stroke: colour(line.colour),
@@ -67,8 +68,9 @@ function seriesFor(line, unit) {
     fill: line.look === "area" ? colour(line.colour, 0.12) : undefined,
     points: { show: line.look === "dot", size: 9, fill: colour(line.colour) },
     value: (plot, value, series, index) => {
-      const shown = index == null ? Array.from(plot.data[series] ?? []).findLast((v) => v != null) : value;
-      return shown == null ? "–" : `${figure(shown)} ${unit}`;
+      const values = plot.data[series] ?? [];
+      const shown = index == null && live ? values[values.length - 1] : value;
+      return shown == null ? "" : `${figure(shown)} ${unit}`;
     },
   };
 }
@@ -121,8 +123,8 @@ function drawChart(parent, plan, data) {
     },
     axes: [{ ...axis, size: 28, space: 80, values: (_, ticks) => ticks.map((x) => xLabel(plan.x, x)) }, { ...axis, size: 46 }],
     series: [
-      { label: "at", value: (_, x) => (x == null ? "end" : xLabel(plan.x, x)) },
-      ...plan.lines.map((line) => seriesFor(line, plan.unit)),
+      { label: "at", value: (_, x) => (x == null ? "" : xLabel(plan.x, x)) },
+      ...plan.lines.map((line) => seriesFor(line, plan)),
     ],
     hooks: { drawAxes: [backdrop(plan)], destroy: [() => resizer.disconnect()] },
   }, data, parent);

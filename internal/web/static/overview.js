@@ -1,6 +1,6 @@
 // The page of all nodes and stations.
 
-import { api } from "./api.js";
+import { api, metered } from "./api.js";
 import { alarmBadges, badge, counted, element, find, showAlarms, showTiles, whole } from "./dom.js";
 import { Listing } from "./listing.js";
 import { remember } from "./trail.js";
@@ -26,7 +26,7 @@ const STATION_COLUMNS = [
   { heading: "cameras", number: true, cell: (station) => [whole(station.cameras)] },
   { heading: "estimate, of the link's maximum", cell: estimateBar },
   { heading: "granted, Mbps", number: true, cell: (station) => [figure(station.granted_mbps)] },
-  { heading: "delivered, Mbps", number: true, cell: (station) => [figure(station.delivered_mbps)] },
+  { heading: "delivered, Mbps", number: true, cell: (station) => [metered(station) ? figure(station.delivered_mbps) : "–"] },
   { heading: "queue, ms", number: true, cell: (station) => [station.queue_ms.toFixed(1)] },
 ];
 

@@ -1,6 +1,6 @@
 // The page of one station.
 
-import { api } from "./api.js";
+import { api, metered } from "./api.js";
 import { cameraPanel } from "./cameras.js";
 import { element, find, reconcile, showAlarms, showTiles, whole } from "./dom.js";
 import { stationBadges } from "./overview.js";
@@ -11,8 +11,8 @@ const CHART_HEIGHT = 210;
 /** @type {Line[]} */
 const RATE_LINES = [
   { label: "delivered", colour: "green", look: "area" },
-  { label: "committed", colour: "violet", look: "dashed" },
   { label: "estimated", colour: "amber" },
+  { label: "committed", colour: "violet", look: "dashed" },
   { label: "granted", colour: "blue" },
 ];
 
@@ -26,11 +26,11 @@ function showState(page, station) {
   showAlarms(page, station.alarms?.map((alarm) => alarm.detail) ?? []);
   /** @param {number} rate */
   const mbps = (rate) => `${figure(rate)} Mbps`;
-  const brake = station.brake_mbps ? `braked to ${figure(station.brake_mbps)}` : "no brake";
+  const brake = station.brake_mbps ? `limited to ${figure(station.brake_mbps)}` : "no brake";
   showTiles(page, [
     { label: "Estimated capacity", value: mbps(station.estimate_mbps), note: `of at most ${figure(station.max_mbps)}` },
     { label: "Granted", value: mbps(station.granted_mbps), note: brake },
-    { label: "Delivered", value: mbps(station.delivered_mbps), note: `the floors need ${figure(station.floors_mbps)}` },
+    { label: "Delivered", value: metered(station) ? mbps(station.delivered_mbps) : "unknown", note: `the floors need ${figure(station.floors_mbps)}` },
     { label: "Price", value: station.price.toFixed(3), note: "weighted accuracy for 1 Mbps" },
     { label: "Cameras", value: whole(station.cameras), note: `${whole(station.paused)} paused, ${whole(station.default_curves)} without samples` },
   ]);
@@ -52,7 +52,7 @@ export function station(page, name) {
     const { stations } = await api.status({ station: name });
     remember(stations);
     showState(page, stations[0]);
-    rates.setData(recall(stations[0].name, ["delivered_mbps", "committed_mbps", "estimate_mbps", "granted_mbps"]));
+    rates.setData(recall(stations[0].name, ["delivered_mbps", "estimate_mbps", "committed_mbps", "granted_mbps"]));
     queue.setData(recall(stations[0].name, ["queue_ms"]));
   };
   return { feeds: [{ refresh, everyMs: 400 }, ...cameras.feeds], charts: [rates, queue, ...(cameras.charts ?? [])] };

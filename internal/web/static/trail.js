@@ -1,5 +1,7 @@
 // What this tab has seen of each station lately, so that a station's charts open with a past.
 
+import { metered } from "./api.js";
+
 /** @typedef {import("./api.js").StationStatus} StationStatus */
 
 /** The charts reach this far back. */
@@ -19,7 +21,7 @@ export function remember(stations) {
     const trail = (trails.get(station.name) ?? []).filter(({ at }) => at > now - KEEP_S && at < now);
     const last = trail.at(-1)?.at ?? now;
     if (now - last > GAP_S) trail.push({ at: (last + now) / 2, values: MEASURES.map(() => null) });
-    trail.push({ at: now, values: MEASURES.map((measure) => station[measure]) });
+    trail.push({ at: now, values: MEASURES.map((measure) => (measure === "delivered_mbps" && !metered(station) ? null : station[measure])) });
     trails.set(station.name, trail);
   }
 }
