@@ -15,8 +15,8 @@ import (
 const (
 	// Stations' epochs fall on a few phases. Those of one phase share a sync and a frame to each peer, and the
 	// gaps between phases keep the bursts of grants short.
-	phases   = 5
-	phaseGap = 20 * time.Millisecond
+	phases   = 2
+	phaseGap = station.Epoch / phases
 	// refreshesPerTurn spreads the unpacking of a large inventory change between other work.
 	refreshesPerTurn = 4
 )

@@ -34,6 +34,9 @@ type Loop struct {
 	pipes    []*pipe
 	failure  error
 
+	rest    time.Duration
+	resting []*socket
+
 	mu     sync.Mutex
 	wakeup int // an eventfd; -1 once closed
 	posted []func(now time.Duration)
@@ -77,6 +80,10 @@ func (l *Loop) Add(build func(actor.Network) (actor.Actor, error)) error {
 	l.members = append(l.members, m)
 	return nil
 }
+
+// Moderate lets a socket that has just delivered rest for a time, so that a busy one is read in batches. A lone
+// datagram still comes at once. Waking a thread costs more than handling a datagram does.
+func (l *Loop) Moderate(rest time.Duration) { l.rest = rest }
 
 // Post runs work on the loop's goroutine, and then advances every actor. A closed loop drops it.
 func (l *Loop) Post(work func(now time.Duration)) {
@@ -137,7 +144,7 @@ func (l *Loop) Close() {
 
 // advance runs the actors that are due, sends what they said, and returns when one is next due.
 func (l *Loop) advance() time.Duration {
-	next, now := actor.Never, Now()
+	next, now := l.readRested(), Now()
 	for _, m := range l.members {
 		if m.due <= now {
 			m.due = m.actor.Advance(now)
@@ -176,6 +183,12 @@ func (l *Loop) runPosted() {
 	for _, m := range l.members {
 		m.due = 0
 	}
+}
+
+// setInterest changes what the loop waits for on fd.
+func (l *Loop) setInterest(fd int, events uint32) {
+	event := unix.EpollEvent{Events: events, Fd: int32(fd)}
+	_, _, _ = unix.RawSyscall6(unix.SYS_EPOLL_CTL, uintptr(l.epoll), unix.EPOLL_CTL_MOD, uintptr(fd), uintptr(unsafe.Pointer(&event)), 0, 0)
 }
 
 // watch takes ownership of fd, and calls handle whenever it can be read.

@@ -27,6 +27,7 @@ func must[T any](value T, err error) T {
 // start runs one actor in a loop of its own until the test ends.
 func start(t *testing.T, build func(actor.Network) actor.Actor) *eventloop.Loop {
 	loop := must(eventloop.New())
+	loop.Moderate(time.Millisecond)
 	if err := loop.Add(func(n actor.Network) (actor.Actor, error) { return build(n), nil }); err != nil {
 		t.Fatal(err)
 	}

@@ -94,11 +94,11 @@ func (p *pipe) flush() {
 	p.out = p.out[:copy(p.out, p.out[written:])]
 	if full := len(p.out) > 0; full != p.awaitsRoom {
 		p.awaitsRoom = full
-		event := unix.EpollEvent{Events: unix.EPOLLIN, Fd: int32(p.fd)}
+		events := uint32(unix.EPOLLIN)
 		if full {
-			event.Events |= unix.EPOLLOUT
+			events |= unix.EPOLLOUT
 		}
-		_ = unix.EpollCtl(p.owner.loop.epoll, unix.EPOLL_CTL_MOD, p.fd, &event)
+		p.owner.loop.setInterest(p.fd, events)
 	}
 }
 

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -19,11 +21,12 @@ const (
 )
 
 type socket struct {
-	owner   *member
-	fd      int
-	addr    netip.AddrPort
-	ipv6    bool
-	receive actor.Receiver
+	owner    *member
+	fd       int
+	addr     netip.AddrPort
+	ipv6     bool
+	receive  actor.Receiver
+	restEnds time.Duration // 0 unless it is resting
 }
 
 // Listen implements actor.Network.
@@ -42,14 +45,44 @@ func (m *member) Listen(addr netip.AddrPort, receive actor.Receiver) (actor.Sock
 	if s.fd, err = detach(conn); err != nil {
 		return nil, fmt.Errorf("listen on %s: %w", addr, err)
 	}
-	return s, m.loop.watch(s.fd, s.read)
+	return s, m.loop.watch(s.fd, s.ready)
 }
 
 func (s *socket) Addr() netip.AddrPort { return s.addr }
 
 func (s *socket) Send(to netip.AddrPort, payload []byte) { s.owner.loop.outbox.add(s, to, payload) }
 
-func (s *socket) read() {
+// ready is called when the kernel says that datagrams wait.
+func (s *socket) ready() {
+	l := s.owner.loop
+	if s.read(); l.rest > 0 && s.restEnds == 0 {
+		l.setInterest(s.fd, 0)
+		s.restEnds, l.resting = Now()+l.rest, append(l.resting, s)
+	}
+}
+
+// readRested reads the sockets whose rest has ended, and returns when the next one's does. One that had nothing
+// goes back to waking the loop.
+func (l *Loop) readRested() time.Duration {
+	next := actor.Never
+	l.resting = slices.DeleteFunc(l.resting, func(s *socket) bool {
+		if now := Now(); now >= s.restEnds {
+			switch count := s.read(); {
+			case count == 0:
+				s.restEnds = 0
+				l.setInterest(s.fd, unix.EPOLLIN)
+				return true
+			case count < batchesPerTurn*batchSize: // otherwise more are waiting
+				s.restEnds = now + l.rest
+			}
+		}
+		next = min(next, s.restEnds)
+		return false
+	})
+	return next
+}
+
+func (s *socket) read() (total int) {
 	inbox := s.owner.loop.inbox
 	for range batchesPerTurn {
 		count := inbox.receive(s.fd)
@@ -57,12 +90,13 @@ func (s *socket) read() {
 		for i := range count {
 			from, payload := inbox.datagram(i)
 			s.receive(now, from, payload)
+			s.owner.due = 0
 		}
-		s.owner.due = 0
-		if count < batchSize {
-			return
+		if total += count; count < batchSize {
+			break
 		}
 	}
+	return total
 }
 
 // detach takes a connection's descriptor away from Go's poller, which would otherwise wake for it too.

@@ -33,6 +33,8 @@ import (
 const (
 	// inboxSize is how many peers' messages may wait for the loop before their connections are held up.
 	inboxSize = 1024
+	// socketRest is the longest that a datagram waits to be read with others.
+	socketRest = 2 * time.Millisecond
 	// retirePatience is how long a node that is told to stop waits for others to take over its stations.
 	retirePatience = 2 * time.Second
 )
@@ -131,6 +133,7 @@ func (n *Node) openCore(options Options) (err error) {
 	if n.loop, err = eventloop.New(); err != nil {
 		return err
 	}
+	n.loop.Moderate(socketRest)
 	return n.loop.Add(func(network actor.Network) (actor.Actor, error) {
 		n.core, err = controller.New(eventloop.Now(), network, setup)
 		return n.core, err

@@ -49,7 +49,7 @@ func (s *Station) placeBids(now time.Duration) {
 
 // PostSample takes a sample that a detector measured, and reports whether the station has that camera.
 func (s *Station) PostSample(now time.Duration, camera uint32, rate lease.Rate, accuracy float64) bool {
-	c := s.byID[camera]
+	c := s.camera(camera)
 	if c != nil {
 		c.bid.learner.Observe(now, rate, accuracy)
 	}

@@ -80,6 +80,9 @@ func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, held
 	}
 	s.watchService(now, c, from, r.Starved, now-delay)
 	c.latest, c.route, c.heard, c.newest = r.Clock, from, now, r.Newest
+	if r.Newest.Compare(s.newest) > 0 {
+		s.newest = r.Newest
+	}
 	c.takeDemand(r.Demand)
 	s.takeRequest(now, c, r.Incident)
 	if !s.shedding {

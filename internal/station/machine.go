@@ -84,6 +84,9 @@ func (s *Station) Follow(now time.Duration, leaderKnown bool) {
 
 // Witnessed is the newest sequence number that two cameras report. One faulty camera cannot raise it.
 func (s *Station) Witnessed() lease.Seq {
+	if s.newest.Compare(s.ledger.Seq) <= 0 { // the ledger itself bears that out
+		return s.newest
+	}
 	var first, second lease.Seq
 	for _, c := range s.cameras {
 		if c.newest.Compare(first) > 0 {

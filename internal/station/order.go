@@ -68,7 +68,7 @@ func (s *Station) answerOrders() {
 }
 
 func (s *Station) answer(id uint32) Answer {
-	c := s.byID[id]
+	c := s.camera(id)
 	if c == nil {
 		return Answer{Camera: id, Refusal: "unknown_camera"}
 	}

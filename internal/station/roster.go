@@ -52,7 +52,7 @@ func (s *Station) draftInventory(e *ledger.Entry) (reserve lease.Rate) {
 		e.Estimate, e.Inventory = estimate, &next
 	case next.Version > s.ledger.Inventory.Version:
 		next.Cameras = slices.DeleteFunc(slices.Clone(next.Cameras), func(c inventory.Camera) bool {
-			return s.byID[c.ID] == nil
+			return s.camera(c.ID) == nil
 		})
 		e.Inventory, e.Partial = &next, true
 	}
@@ -62,14 +62,14 @@ func (s *Station) draftInventory(e *ledger.Entry) (reserve lease.Rate) {
 // enrol lines the cameras up with the ledger's inventory, keeping what is known of those that stay.
 func (s *Station) enrol(now time.Duration) {
 	entries := s.ledger.Inventory.Cameras
-	cameras, byID, pools := make([]*camera, len(entries)), make(map[uint32]*camera, len(entries)), map[string]*curve.Pool{}
+	cameras, pools := make([]*camera, len(entries)), map[string]*curve.Pool{}
 	for slot, entry := range entries {
 		if pools[entry.Group] == nil {
 			if pools[entry.Group] = s.pools[entry.Group]; pools[entry.Group] == nil {
 				pools[entry.Group] = curve.NewPool()
 			}
 		}
-		c := s.byID[entry.ID]
+		c := s.camera(entry.ID)
 		if c == nil || c.KeyGeneration != entry.KeyGeneration {
 			c = &camera{
 				key:   s.config.Secret.CameraKey(s.config.ID, entry.ID, entry.KeyGeneration),
@@ -80,22 +80,36 @@ func (s *Station) enrol(now time.Duration) {
 			c.bid.learner = pools[entry.Group].NewLearner()
 		}
 		c.Camera, c.slot, c.bid.placed = entry, slot, allocate.Bid{}
-		cameras[slot], byID[entry.ID] = c, c
+		cameras[slot] = c
 	}
-	s.cameras, s.byID, s.pools, s.table = cameras, byID, pools, allocate.Table{}
+	s.cameras, s.pools, s.wantedDue, s.table = cameras, pools, now, allocate.Table{}
 	s.table.Resize(len(cameras))
-	s.waiting = slices.DeleteFunc(s.waiting, func(c *camera) bool { return byID[c.ID] != c })
+	s.waiting = slices.DeleteFunc(s.waiting, func(c *camera) bool { return s.camera(c.ID) != c })
+}
+
+// camera finds a camera by its id, or returns nil.
+func (s *Station) camera(id uint32) *camera {
+	if slot := int(id) - 1; slot >= 0 && slot < len(s.cameras) && s.cameras[slot].ID == id { // until one is removed
+		return s.cameras[slot]
+	}
+	slot, found := slices.BinarySearchFunc(s.cameras, int(id), func(c *camera, id int) int { return int(c.ID) - id })
+	if !found {
+		return nil
+	}
+	return s.cameras[slot]
 }
 
 // offerLoad tells the estimator what the cameras may send, and would like to.
 func (s *Station) offerLoad(now time.Duration, allowed lease.Rate) {
-	load := capacity.Load{Max: s.linkMax(), Floors: s.ledger.Floors(s.ledger.Time), Allowed: allowed}
-	for _, c := range s.cameras {
-		if c.silent(now) {
-			load.Wanted += lease.Floor
-		} else {
-			load.Wanted += min(c.demand, c.Max)
+	if s.leading || now >= s.wantedDue { // a follower has no other reason to visit every camera
+		s.wanted, s.wantedDue = 0, now+time.Second
+		for _, c := range s.cameras {
+			if c.silent(now) {
+				s.wanted += lease.Floor
+			} else {
+				s.wanted += min(c.demand, c.Max)
+			}
 		}
 	}
-	s.estimator.Offer(now, load)
+	s.estimator.Offer(now, capacity.Load{Max: s.linkMax(), Floors: s.ledger.Floors(s.ledger.Time), Allowed: allowed, Wanted: s.wanted})
 }

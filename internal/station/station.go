@@ -15,6 +15,7 @@ import (
 	"example.com/tidegate/internal/capacity"
 	"example.com/tidegate/internal/curve"
 	"example.com/tidegate/internal/inventory"
+	"example.com/tidegate/internal/lease"
 	"example.com/tidegate/internal/ledger"
 	"example.com/tidegate/internal/replica"
 	"example.com/tidegate/internal/wire"
@@ -67,7 +68,9 @@ type Station struct {
 	// What this replica has heard.
 	wish      inventory.Station // the directory's, which may be ahead of the ledger's
 	cameras   []*camera         // by slot
-	byID      map[uint32]*camera
+	newest    lease.Seq         // that any camera has reported
+	wanted    lease.Rate        // by all cameras together
+	wantedDue time.Duration
 	pools     map[string]*curve.Pool
 	estimator *capacity.Estimator
 	meterKey  wire.Key
@@ -116,7 +119,7 @@ func (s *Station) ReceiveHeld(now time.Duration, from wire.Route, held time.Dura
 			return
 		}
 	case header.Kind == wire.KindReport:
-		if c := s.byID[header.Camera]; c != nil && !c.Revoked && s.report.Open(datagram, &c.key) == nil {
+		if c := s.camera(header.Camera); c != nil && !c.Revoked && s.report.Open(datagram, &c.key) == nil {
 			s.takeReport(now, c, from, held, &s.report)
 			return
 		}

@@ -166,7 +166,7 @@ func (c *CameraStatus) why(rung int) Why {
 
 // Curve is a camera's learnt accuracy at each rate.
 func (s *Station) Curve(camera uint32) (learnt curve.Curve, found bool) {
-	c := s.byID[camera]
+	c := s.camera(camera)
 	if c == nil {
 		return learnt, false
 	}
