@@ -32,6 +32,8 @@ type Advice struct {
 const (
 	// meterPatience is how long a meter may be silent before cameras' reports stand in for it.
 	meterPatience = 250 * time.Millisecond
+	// firstPatience is how long a new station stays at the floors for a meter, before it tries half of its link.
+	firstPatience = time.Second
 	// slack is how far the ledger's estimate stands above the fill, so that bits can move between cameras at once.
 	slack = 0.05
 	// pausePatience is how long the floors must swamp the link before any camera is paused.
@@ -42,7 +44,8 @@ const (
 type Estimator struct {
 	load    Load
 	report  Report
-	heard   time.Duration
+	heard   time.Duration // from the meter; at first, when the wait for it began
+	offered time.Duration
 	metered bool // a report has come
 
 	runs     runs
@@ -55,7 +58,7 @@ type Estimator struct {
 }
 
 // New returns an estimator that knows nothing yet. Call Offer before Advise.
-func New() *Estimator { return &Estimator{usage: usage{share: 1}} }
+func New() *Estimator { return &Estimator{usage: usage{share: 1, quick: 1}} }
 
 // Meter takes the body of an authenticated datagram from the station's meter. Stale and malformed ones change nothing.
 // Call Advise afterwards, since the advice may have become urgent.
@@ -65,7 +68,7 @@ func (e *Estimator) Meter(now time.Duration, body []byte) {
 		return
 	}
 	e.report, e.heard, e.metered = report, now, true
-	if !e.pausing {
+	if !e.pausing && now-e.offered < lease.BrakeLife { // or else cameras are not sending by their newest grants
 		e.usage.observe(now, float64(report.Sent), min(float64(e.load.Allowed), e.allowance(report.Want)), e.load)
 	}
 	e.fallback.yield(e.allowance(report.Capacity), report.Queue)
@@ -84,7 +87,7 @@ func (e *Estimator) Meter(now time.Duration, body []byte) {
 func (e *Estimator) ReportDelay(now, aboveMin time.Duration) {
 	delay, ended := e.fallback.sample(now, aboveMin)
 	switch {
-	case !ended || e.load.Allowed == 0:
+	case !ended || e.fallback.capacity == 0:
 	case e.silent(now):
 		_, want := e.fallback.advise()
 		e.fallback.track(now, delay, max(min(float64(e.load.Allowed), want), float64(e.load.Floors)))
@@ -94,11 +97,24 @@ func (e *Estimator) ReportDelay(now, aboveMin time.Duration) {
 }
 
 // Offer states the load. Every replica calls it when it applies an entry, and before the first.
-func (e *Estimator) Offer(_ time.Duration, load Load) { e.load = load }
+func (e *Estimator) Offer(now time.Duration, load Load) {
+	if e.load.Max == 0 {
+		e.heard = now
+	}
+	e.load, e.offered = load, now
+	if !e.metered && e.fallback.capacity == 0 && now-e.heard > firstPatience {
+		e.fallback.capacity = float64(load.Max) / 2
+	}
+}
+
+// RoundTrip takes the time that a camera took to answer, which shows whether this node stands at the station.
+func (e *Estimator) RoundTrip(d time.Duration) {
+	e.fallback.onSite = e.fallback.onSite || d < lanRoundTrip
+}
 
 // Follow tells a follower's estimator what the leader decided, with each entry that it applies.
-func (e *Estimator) Follow(_ time.Duration, _, fill lease.Rate) {
-	if !e.metered && e.fallback.tracker == nil {
+func (e *Estimator) Follow(fill lease.Rate) {
+	if !e.metered && e.fallback.tracker == nil && fill > e.load.Floors {
 		e.fallback.capacity = float64(fill)
 	}
 }

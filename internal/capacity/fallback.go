@@ -9,8 +9,8 @@ const (
 	fallbackRound = 20 * time.Millisecond
 	// fallbackLag is a guess at how long an allowance takes to show in those delays, queue aside.
 	fallbackLag = 40 * time.Millisecond
-	// uplinkDelay is a delay that reports on a station's LAN hardly ever have.
-	uplinkDelay = 1500 * time.Microsecond
+	// lanRoundTrip is more than a round trip takes within a station.
+	lanRoundTrip = 1500 * time.Microsecond
 )
 
 // fallback stands in for a silent meter. It makes up readings for a Tracker of its own: cameras' reports wait in the
@@ -24,7 +24,7 @@ type fallback struct {
 	metered    bool          // from a meter
 	meterQueue time.Duration // as last reported
 	base       time.Duration // the delay of reports when no queue stands
-	slowRounds float64       // their share; on site there are none, since reports do not cross the uplink
+	onSite     bool          // reports do not cross the uplink
 
 	sum       time.Duration
 	count     int
@@ -52,10 +52,6 @@ func (f *fallback) sample(now, aboveMin time.Duration) (mean time.Duration, ende
 	}
 	mean = f.sum / time.Duration(f.count)
 	f.sum, f.count, f.roundFrom = 0, 0, now
-	f.slowRounds *= 0.998
-	if mean > uplinkDelay {
-		f.slowRounds += 0.002
-	}
 	return mean, true
 }
 
@@ -66,9 +62,7 @@ func (f *fallback) watch(delay time.Duration) { f.base += (delay - f.meterQueue 
 func (f *fallback) track(now, delay time.Duration, allowed float64) {
 	if f.tracker == nil {
 		f.tracker, f.sentUntil, f.rounds = NewTracker(0), now-delay, 0
-		if f.metered {
-			f.tracker.inherit(f.capacity, f.base)
-		}
+		f.tracker.inherit(f.capacity, f.base)
 		f.report = Report{Capacity: toRate(f.capacity), Want: toRate(f.capacity)}
 	}
 	f.allowed[f.rounds%len(f.allowed)] = allowance{now, allowed}
@@ -91,14 +85,14 @@ func (f *fallback) allowedAt(t time.Duration) (rate float64) {
 	return rate
 }
 
-// advise returns the capacity and the rate to send at. Reports that show no delay cannot show a full link, so they
+// advise returns the capacity and the rate to send at. Reports on site cannot show a full link, so they
 // never justify more than a meter found.
 func (f *fallback) advise() (capacity, want float64) {
 	capacity, want = f.capacity, f.capacity
 	if f.tracker != nil {
 		capacity, want = float64(f.report.Capacity), float64(f.report.Want)
 	}
-	if f.metered && f.slowRounds < 0.005 {
+	if f.metered && f.onSite {
 		const margin = 0.99
 		return min(capacity, margin*f.capacity), min(want, margin*f.capacity)
 	}

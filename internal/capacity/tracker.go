@@ -194,7 +194,7 @@ func (t *Tracker) play() float64 { return min(4*(t.target()-leastTarget), 0.2) }
 // replan smooths the capacity.
 func (t *Tracker) replan(elapsed float64) {
 	play := t.play()
-	t.plan += (t.capacity - t.plan) * min(elapsed/(0.05+6*play), 1)
+	t.plan += (t.capacity - t.plan) * min(elapsed/(0.05+12*play), 1)
 	t.plan = min(max(t.plan, t.capacity*(1-play)), t.capacity*(1+play))
 }
 
@@ -208,7 +208,11 @@ func (t *Tracker) followArrivals() {
 	}
 	t.capacity += (arrived.rate - t.capacity) * gain
 	if w := arrived.window; t.speed.rate > 0 && w.speed > 0 {
-		t.hidden += (w.speed - w.left() - t.hidden) * gain
+		change := w.speed - w.left() - t.hidden
+		if change > 0 && w.rise < 0 {
+			gain = min(gain, 0.01) // the queue may have emptied, and then idle time would pass for others' traffic
+		}
+		t.hidden += change * gain
 	}
 }
 

@@ -40,10 +40,12 @@ type gauge struct {
 	senders map[uint32]*sender
 	sweepAt time.Duration
 
-	last     Arrival
-	delay    time.Duration // of last
-	lastPace float64       // ns a byte, between last and the packet before it
-	resuming bool          // arrivals were missed, so last is stale
+	last        Arrival
+	delay       time.Duration // of last
+	lastPace    float64       // ns a byte, between last and the packet before it
+	matchedPace float64
+	wide        int  // matches in a row that were much wider than matchedPace
+	resuming    bool // arrivals were missed, so last is stale
 
 	reading  capacity.Reading
 	delaySum time.Duration
@@ -105,16 +107,25 @@ func (g *gauge) timeSpacing(a Arrival) {
 	}
 	pace := float64(a.At-g.last.At) / float64(a.Size)
 	if pace < 1.002*g.lastPace && pace > 0.998*g.lastPace {
-		// Spacings far wider than the rest have others' packets in them.
-		const apart = 1.6
-		if pace*apart*float64(g.matches) < g.paceSum {
-			g.matches, g.paceSum = 0, 0
-		}
-		if pace*float64(g.matches) <= apart*g.paceSum {
-			g.matches, g.paceSum = g.matches+1, g.paceSum+pace
-		}
+		g.match(pace)
 	}
 	g.lastPace = pace
+}
+
+// match counts a spacing, unless it is much wider than the ones before. Then others' packets were in between, or, if
+// all are so, the link has slowed.
+func (g *gauge) match(pace float64) {
+	const wider, convincing = 1.45, 4
+	if pace > wider*g.matchedPace {
+		if g.wide++; g.wide < convincing {
+			return
+		}
+	}
+	if pace*wider < g.matchedPace {
+		g.matches, g.paceSum = 0, 0
+	}
+	g.matchedPace, g.wide = pace, 0
+	g.matches, g.paceSum = g.matches+1, g.paceSum+pace
 }
 
 // take ends a reading.

@@ -63,6 +63,7 @@ func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, held
 			s.challenge(now, c, from, r.Boot)
 			return
 		}
+		s.estimator.RoundTrip(now - c.challenged)
 	} else if r.Clock <= c.latest {
 		if r.Clock == c.latest && from.Relayed { // it was sent both ways, and the relay works
 			c.route = from

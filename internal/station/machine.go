@@ -35,7 +35,7 @@ func (s *Station) Apply(now time.Duration, seq lease.Seq, data []byte) {
 	s.offerLoad(now, levels[0])
 	if !own {
 		s.clock.Set(entry.Time, now)
-		s.estimator.Follow(now, entry.Estimate, entry.Note.Fill)
+		s.estimator.Follow(entry.Note.Fill)
 		return
 	}
 	if s.config.Recorder != nil {
@@ -59,7 +59,7 @@ func (s *Station) Restore(now time.Duration, data []byte) error {
 	s.clock.Set(restored.Time, now)
 	s.enrol(now)
 	s.offerLoad(now, restored.Levels()[0])
-	s.estimator.Follow(now, restored.Estimate, restored.Note.Fill)
+	s.estimator.Follow(restored.Note.Fill)
 	return nil
 }
 
