@@ -31,7 +31,7 @@ func TestCompareLeavesATableAndAReportThatStandsAlone(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		for text, want := range map[string]bool{"&lt;/script&gt;&lt;b&gt;": true, `"label":"equal"`: true, "<b>": false, " src=": false} {
+		for text, want := range map[string]bool{"&lt;/script&gt;&lt;b&gt;": true, `"label":"equal"`: true, "<b>": false, `src="`: false} {
 			if strings.Contains(string(page), text) != want {
 				t.Errorf("%s has %q: %v", file, text, !want)
 			}

@@ -33,7 +33,10 @@ func openTab(t *testing.T, address string) tab {
 	var listening sync.WaitGroup
 	messages := chromedp.Console(ctx)
 	listening.Go(func() {
-		for message := range messages {
+		for message, err := range messages {
+			if err != nil {
+				return // the tab has closed
+			}
 			if message.Type == chromedp.ConsoleException || strings.Contains(message.Text, "Content Security Policy") {
 				t.Errorf("the page says: %s", message.Text)
 			}

@@ -24,6 +24,7 @@ const (
 	maxStations          = 20_000
 	maxCamerasPerStation = 20_000
 	maxCameras           = 2_000_000
+	maxScenesPerStation  = 500_000
 	maxMbps              = 100_000
 )
 
@@ -111,11 +112,15 @@ func (r *reader) scenario(m *mapping) {
 func readControllers(m *mapping) Controllers {
 	c := Controllers{
 		Nodes:           m.get("nodes").whole(3, 1, maxNodes),
-		Replicas:        m.get("replicas").whole(3, 1, 9),
 		OnSite:          m.get("placement").choice("central", "on-site") == "on-site",
 		LeadersTogether: m.get("leaders").choice("spread", "together") == "together",
 		NoRelay:         !m.get("relay").flag(true),
 	}
+	replicas := 3
+	if !c.OnSite {
+		replicas = min(replicas, c.Nodes)
+	}
+	c.Replicas = m.get("replicas").whole(replicas, 1, 9)
 	m.done()
 	if !c.OnSite && c.Replicas > c.Nodes {
 		m.get("replicas").fail("%d replicas need as many nodes, but there are %d", c.Replicas, c.Nodes)

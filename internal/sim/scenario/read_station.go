@@ -84,8 +84,6 @@ func readLink(m *mapping) (link Link, stagger time.Duration) {
 	capacity, trace, traceRange := m.get("capacity"), m.get("trace"), m.get("trace_range")
 	m.done()
 	switch {
-	case capacity.present() == trace.present():
-		capacity.fail("a link needs either capacity or trace")
 	case trace.present():
 		link.Capacity = fromFile(trace, readTrace)
 		if span := traceRange.span(0, maxMbps); span != nil && m.reader.err == nil {
@@ -94,7 +92,7 @@ func readLink(m *mapping) (link Link, stagger time.Duration) {
 	case traceRange.present():
 		traceRange.fail("applies only to a trace")
 	case len(link.Capacity.Points) == 0:
-		capacity.fail("at least one [time, Mbps] point is needed")
+		capacity.fail("a link needs a trace, or at least one [time, Mbps] point")
 	}
 	return link, stagger
 }
@@ -116,6 +114,15 @@ func readGroups(v value) []Group {
 	var station Station
 	for _, item := range v.list() {
 		station.Groups = append(station.Groups, readGroup(item.mapping()))
+	}
+	var scenes float64
+	for _, group := range station.Groups {
+		if group.SceneEvery > 0 {
+			scenes += float64(group.Count) * v.reader.result.Duration.Seconds() / group.SceneEvery.Seconds()
+		}
+	}
+	if scenes > maxScenesPerStation {
+		v.fail("about %.0f scenes in the run, but a station holds at most %d; raise scene_every", scenes, maxScenesPerStation)
 	}
 	if cameras := station.Cameras(); cameras == 0 || cameras > maxCamerasPerStation {
 		v.fail("a station needs from 1 to %d cameras", maxCamerasPerStation)

@@ -96,7 +96,7 @@ func (g *generator) quirks() (keys []string) {
 	quirk := func(chance float64, format string, args ...any) {
 		if g.chance(chance) {
 			keys = append(keys, fmt.Sprintf(format, args...))
-			g.trait("%s", strings.Replace(keys[len(keys)-1], ":", "", 1))
+			g.trait("%s", strings.ReplaceAll(keys[len(keys)-1], ":", ""))
 		}
 	}
 	quirk(0.25, "sample_noise: %.3f", g.between(0.03, 0.1))
