@@ -17,7 +17,9 @@ import (
 const (
 	testEpoch = 100 * time.Millisecond
 	wireDelay = 200 * time.Microsecond
-	quickSync = 300 * time.Microsecond
+	// unwitnessedGroup has a machine that is no Witness.
+	unwitnessedGroup = 0
+	quickSync        = 300 * time.Microsecond
 )
 
 // cluster runs hosts in virtual time. Every group's leader proposes an entry each epoch, and the cluster checks
@@ -278,6 +280,9 @@ func (n *testNode) write(batch []store.Record) {
 
 func (n *testNode) open(group uint32) Machine {
 	n.machines[group] = &testMachine{node: n, group: group}
+	if group == unwitnessedGroup {
+		return struct{ Machine }{n.machines[group]}
+	}
 	return n.machines[group]
 }
 

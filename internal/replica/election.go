@@ -24,12 +24,14 @@ type election struct {
 	heardAt      time.Duration // from the leader; on a leader, when its log last grew
 	leaderlessAt time.Duration
 	campaignAt   time.Duration
+	resigned     bool // its followers, who see only that its node is alive, have yet to be told
 }
 
 // setRole notes a change in Raft's state or leader.
 func (g *group) setRole(state raft.StateType, leader uint64) {
 	h, hadLeader := g.host, g.leader != 0
 	changed := state != g.state
+	g.election.resigned = g.election.resigned || changed && g.state == raft.StateLeader
 	g.state, g.leader = state, leader
 	if hadLeader && leader == 0 {
 		g.election.leaderlessAt = h.clock
@@ -52,6 +54,10 @@ func (g *group) setRole(state raft.StateType, leader uint64) {
 
 func (g *group) tickFollower() {
 	h := g.host
+	if g.election.resigned && g.leader == 0 {
+		g.askAround()
+	}
+	g.election.resigned = false
 	if g.leader != 0 && h.clock-g.election.heardAt > groupSilence {
 		g.forgetLeader()
 	}

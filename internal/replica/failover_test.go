@@ -133,7 +133,7 @@ func TestTroubledFollowerDisturbsNobody(t *testing.T) {
 	c.run(time.Second)
 	c.requireElections(0)
 	c.requireGapUnder(testEpoch + tick)
-	if !c.node(1).status(1).Placed {
+	if !c.whole() {
 		t.Fatal("the follower has not caught up")
 	}
 }
@@ -235,4 +235,15 @@ func TestObstacleNamesWhatHoldsAGroupUp(t *testing.T) {
 			t.Fatalf("at %v: obstacle %d, want %d", c.now, got, step.want)
 		}
 	}
+}
+
+func TestClaimOfAReplicaThatIsBehindHoldsNothingUp(t *testing.T) {
+	c := running(t, 3, 1)
+	claimant := c.node(3)
+	claimant.syncDelay = 180 * time.Millisecond
+	for range 40 {
+		claimant.after(0, func() { claimant.host.Claim(1) })
+		c.run(130 * time.Millisecond)
+	}
+	c.requireGapUnder(testEpoch + tick)
 }

@@ -2,17 +2,10 @@ package replica
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-)
-
-// Errors of Host.Recover.
-var (
-	ErrNoReplica = errors.New("this node has no replica of the group")
-	ErrHealthy   = errors.New("the group has a working leader")
 )
 
 // tryFounding starts a new group, on its preferred leader, once every voter has said that it has nothing.
@@ -52,28 +45,28 @@ func (g *group) found(at position, voters []uint64) {
 
 // Recover restarts a group whose majority is lost for good. The replicas within reach stop taking part and wait out
 // a lease period. Then the one with the newest log founds a generation of at least the one given, and above any
-// that they or their machines have seen. It is called off if a working leader turns up.
-func (h *Host) Recover(now time.Duration, group, generation uint32) error {
+// that they or their machines have seen. A group that works is left alone, also if that shows only later.
+func (h *Host) Recover(now time.Duration, group, generation uint32) {
 	h.observe(now)
 	h.catchUp()
-	g := h.groupByID[group]
-	switch {
-	case g == nil:
-		return ErrNoReplica
-	case g.serves():
-		return ErrHealthy
-	case g.leader != 0 && g.leader != g.member && g.majorityAlive() && !g.outrun():
-		return ErrHealthy
+	if g := h.groupByID[group]; g != nil && g.stuck() {
+		g.beginRecovery(max(generation, 1))
 	}
-	g.beginRecovery(max(generation, 1))
-	return nil
+}
+
+// stuck reports whether, as far as this replica can tell, its group has no leader that works.
+func (g *group) stuck() bool {
+	if g.leader == 0 || g.leader == g.member {
+		return !g.serves()
+	}
+	return !g.majorityAlive() || g.outrun()
 }
 
 // outrun reports whether the world has seen entries of a later term than this replica's, or a whole log's worth more.
 func (g *group) outrun() bool {
 	last := g.log.last()
 	last.Index += keptEntries // a follower may trail its cameras a little
-	return last.before(positionOf(g.machine.Witnessed()))
+	return last.before(g.witnessed())
 }
 
 func (g *group) beginRecovery(generation uint32) {
@@ -90,7 +83,7 @@ func (g *group) followRecovery(s *standing) {
 	switch {
 	case g.doubt != nil && g.doubt.recovery != 0 && (s.Serves || s.Recovery == 0 && theirs > mine && !s.Doubts):
 		g.doubt.recovery = 0
-	case s.Recovery != 0 && theirs >= mine && !g.serves() && (g.leader == 0 || g.leader == g.member || g.outrun()):
+	case s.Recovery != 0 && theirs >= mine && g.stuck():
 		g.beginRecovery(s.Recovery)
 	}
 }
@@ -110,8 +103,9 @@ func (g *group) tryRecovery() {
 		return
 	}
 	var voters []uint64
+	wanted := slices.Concat(g.placement.Voters, nodesOf(g.voters()))
 	for _, s := range reached {
-		if s == newest || s.Recovery != 0 && slices.Contains(g.goal().Voters, nodeOf(s.Member)) {
+		if s == newest || s.Recovery != 0 && slices.Contains(wanted, nodeOf(s.Member)) {
 			voters = append(voters, s.Member)
 		}
 	}

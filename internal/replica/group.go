@@ -262,10 +262,7 @@ func majorityOf(voters []uint64) int { return len(voters)/2 + 1 }
 
 // associates lists the other nodes that this replica has business with.
 func (g *group) associates() []NodeID {
-	nodes := slices.Concat(nodesOf(g.voters()), g.placement.Voters, nodesOf(g.best().Voters))
-	if g.state == raft.StateLeader {
-		nodes = slices.Concat(nodes, nodesOf(g.log.members.GetLearners()), g.placement.Learners)
-	}
+	nodes := slices.Concat(nodesOf(g.members()), g.placement.Voters, nodesOf(g.best().Voters))
 	slices.Sort(nodes)
 	return slices.DeleteFunc(slices.Compact(nodes), func(node NodeID) bool { return node == g.host.config.Node })
 }

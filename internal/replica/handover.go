@@ -4,6 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 const (
@@ -63,7 +66,7 @@ func (g *group) sendClaim() {
 // yieldTo grants a follower's claim.
 func (g *group) yieldTo(s *standing) {
 	h := g.host
-	if g.lead.handOver.chosen || s.Term != g.log.term || s.Fitness == unable || !g.votes(s.Member) || !g.upToDate(s.Member) {
+	if g.lead.handOver.chosen || s.Term != g.log.term || s.Fitness == unable || !g.canInherit(s) {
 		return
 	}
 	if h.clock > g.shun.until+maxShun {
@@ -122,7 +125,7 @@ func (g *group) considerHandOver() {
 	case h.clock-h.fitAt > unfitFor:
 		g.seekHeir(cold, 0)
 	case preferred == 0 || preferred == self:
-	case !slices.Contains(g.placement.Voters, self):
+	case !g.placement.names(self):
 		if g.canSpare(g.member) {
 			g.seekHeir(ready, 0)
 		}
@@ -171,7 +174,7 @@ func (g *group) chooseHeir(impatient bool) {
 			if !impatient {
 				return
 			}
-		case s.Member == voter && s.Fitness >= handOver.least && g.upToDate(voter):
+		case s.Fitness >= handOver.least && g.canInherit(s):
 			heirs = append(heirs, s)
 		}
 	}
@@ -184,10 +187,22 @@ func (g *group) chooseHeir(impatient bool) {
 	g.transfer(heir.Member)
 }
 
+// canInherit reports whether a replica is a voter that will stay, and lacks at most the entry in flight. A transfer
+// to one that is further behind would hold up proposals.
+func (g *group) canInherit(s *standing) bool {
+	return g.votes(s.Member) && (len(g.placement.Voters) == 0 || g.placement.names(nodeOf(s.Member))) &&
+		g.progress(s.Member).State == tracker.StateReplicate && s.Last.Index+1 >= g.log.last().Index
+}
+
 func (g *group) transfer(heir uint64) {
 	h := g.host
 	g.lead.handOver = handOver{active: true, chosen: true, since: h.clock, retryAt: g.lead.handOver.retryAt}
 	h.stats.HandOvers++
 	g.raft.TransferLeader(heir)
 	g.drain()
+	// Raft refuses proposals from now on, and would wait for the heir's disk. But the stream keeps order, so the heir
+	// has the whole log in memory when it reads this.
+	if progress, last := g.progress(heir), g.log.last().Index; progress.Match < last && progress.Next > last {
+		g.deliver(&pb.Message{Type: pb.MsgTimeoutNow.Enum(), From: new(g.member), To: new(heir), Term: new(g.log.term)})
+	}
 }

@@ -96,11 +96,10 @@ func (h *Host) Kept() []byte { return h.kept }
 // repeated, and takes effect in the next Advance.
 func (h *Host) Place(group uint32, placement Placement) {
 	old, known := h.placements[group]
-	if known && old.Existing == placement.Existing && old.Generation == placement.Generation &&
-		slices.Equal(old.Voters, placement.Voters) && slices.Equal(old.Learners, placement.Learners) {
+	if known && old.Existing == placement.Existing && old.Generation == placement.Generation && slices.Equal(old.Voters, placement.Voters) {
 		return
 	}
-	placement.Voters, placement.Learners = slices.Clone(placement.Voters), slices.Clone(placement.Learners)
+	placement.Voters = slices.Clone(placement.Voters)
 	h.placements[group] = placement
 	delete(h.removed, group)
 	h.changed = append(h.changed, group)

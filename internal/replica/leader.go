@@ -84,7 +84,7 @@ func (g *group) appendAfter(index, to uint64) *pb.Message {
 		Index: new(index), LogTerm: new(g.log.at(index).Term), Entries: g.log.after(index), Commit: new(g.log.commit)}
 }
 
-func (g *group) trailsWorld() bool { return g.log.last().before(positionOf(g.machine.Witnessed())) }
+func (g *group) trailsWorld() bool { return g.log.last().before(g.witnessed()) }
 
 // chaseLaggards asks how the live followers that are behind stand, and reports whether there are any.
 // One of them may have lost its disk.
@@ -108,7 +108,19 @@ func (g *group) upToDate(member uint64) bool {
 }
 
 // serves reports whether this replica leads and can commit.
-func (g *group) serves() bool { return g.told.leadTerm != 0 && g.majorityAlive() }
+func (g *group) serves() bool {
+	if g.told.leadTerm == 0 {
+		return false
+	}
+	takingPart := 0
+	for _, voter := range g.voters() {
+		s := g.survey.of(nodeOf(voter))
+		if g.host.Alive(nodeOf(voter)) && (s == nil || s.Member == voter && !s.Doubts || g.upToDate(voter)) {
+			takingPart++
+		}
+	}
+	return takingPart >= majorityOf(g.voters())
+}
 
 func (g *group) proposeChange(kind pb.ConfChangeType, member uint64) {
 	if g.raft.ProposeConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(member)}) == nil {

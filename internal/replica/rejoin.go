@@ -22,6 +22,18 @@ func (g *group) beginDoubt() {
 	g.restartRaft()
 }
 
+func (g *group) hasWitness() bool {
+	_, ok := g.machine.(Witness)
+	return ok
+}
+
+func (g *group) witnessed() position {
+	if witness, ok := g.machine.(Witness); ok {
+		return positionOf(witness.Witnessed())
+	}
+	return position{}
+}
+
 // silentVoters lists the nodes of the other voters that have not answered since the doubt began.
 func (g *group) silentVoters() []NodeID {
 	nodes := nodesOf(g.best().Voters)
@@ -51,14 +63,14 @@ func (g *group) tryRejoin() {
 		return
 	}
 	alone := len(voters) == 1 && voters[0] == g.member // so nobody can vouch for its disk
-	if len(g.silentVoters()) == 0 && !alone {
+	if len(g.silentVoters()) == 0 && (!alone || !g.hasWitness()) {
 		all := outlineOf(g.survey.standings)
 		g.settle(max(all.term, g.log.term), all.last)
 		return
 	}
 	reached := g.withinReach()
 	some := outlineOf(reached)
-	if g.host.clock-g.doubt.since < fence || !majorityAmong(reached, voters) || some.outrun() {
+	if g.awaitsAll() || g.host.clock-g.doubt.since < fence || !majorityAmong(reached, voters) || some.outrun() {
 		return
 	}
 	term := max(some.term, outlineOf(g.survey.standings).term)
@@ -67,6 +79,12 @@ func (g *group) tryRejoin() {
 	}
 	g.host.log.Warn("going on without an answer", "group", g.id, "silent", g.silentVoters())
 	g.settle(term, some.last)
+}
+
+// awaitsAll reports whether only every voter's answer can end the doubt: this replica's word may count, and nothing
+// outside the group could show that it has forgotten some.
+func (g *group) awaitsAll() bool {
+	return !g.hasWitness() && slices.Contains(g.best().Voters, g.member)
 }
 
 // settle ends the doubt. The replica counts as having voted in the term, since it may have.

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -34,10 +33,7 @@ func (c *cluster) requireWhole() {
 }
 
 func (n *testNode) recover(group, generation uint32) {
-	n.t.Helper()
-	if err := n.host.Recover(n.now, group, generation); err != nil {
-		n.t.Fatal(err)
-	}
+	n.after(0, func() { n.host.Recover(n.now, group, generation) })
 }
 
 func TestAnyDiskRejoinsWithoutAnElection(t *testing.T) {
@@ -287,10 +283,10 @@ func TestRecoveryKeepsTheNewestLogWhicheverNodeIsAsked(t *testing.T) {
 func TestRecoveryLeavesAHealthyGroupAlone(t *testing.T) {
 	c := running(t, 3, 1)
 	for _, n := range c.nodes {
-		if err := n.host.Recover(c.now, 1, 0); !errors.Is(err, ErrHealthy) {
-			t.Fatalf("node %d: %v", n.id, err)
-		}
+		n.recover(1, 0)
 	}
+	c.run(time.Second)
+	c.requireGapUnder(testEpoch + tick)
 	c.isolate(3, true, true)
 	c.run(time.Second)
 	c.node(3).recover(1, 0)
@@ -315,6 +311,20 @@ func TestLoneReplicaWithAnOldDiskWaitsForRecovery(t *testing.T) {
 	n.requireWaiting(1, true, "cameras have seen grant")
 	c.forgiving = true
 	n.recover(1, 0)
+	c.run(4 * time.Second)
+	c.requireServed()
+}
+
+func TestGroupWithoutAWitnessWaitsForEveryVoter(t *testing.T) {
+	c := running(t, 3, 0)
+	c.place(unwitnessedGroup, Placement{Voters: []NodeID{1, 2, 3}})
+	c.run(time.Second)
+	c.node(3).kill()
+	c.node(2).restartWith(c.node(2).disk)
+	c.run(10 * time.Second)
+	c.requireStopped(unwitnessedGroup)
+	c.node(2).requireWaiting(unwitnessedGroup, true, "only node 3 can tell")
+	c.node(1).recover(unwitnessedGroup, 0)
 	c.run(4 * time.Second)
 	c.requireServed()
 }

@@ -31,14 +31,19 @@ type Machine interface {
 	Lead(now time.Duration)
 	// Follow says that it does not lead, so a proposal in flight may be lost. It is repeated when leaderKnown changes.
 	Follow(now time.Duration, leaderKnown bool)
-	// Witnessed is the newest entry that the outside world has surely seen committed, or zero.
-	Witnessed() lease.Seq
 }
 
 // Warmer is a Machine that leads well only once it has learnt something. Until then its replica gets the lead
 // only if the group needs a leader.
 type Warmer interface {
 	Warm(now time.Duration) bool
+}
+
+// Witness is a Machine whose entries expire within a lease period, and are seen by the outside world. Only such a
+// group can safely go on when one voter restarts while another is silent.
+type Witness interface {
+	// Witnessed is the newest entry that the world has surely seen committed, or zero.
+	Witnessed() lease.Seq
 }
 
 // Config connects a Host to its node.
@@ -64,8 +69,6 @@ type Config struct {
 type Placement struct {
 	// Voters hold the replicas that count. The first is the preferred leader.
 	Voters []NodeID
-	// Learners hold copies that never vote.
-	Learners []NodeID
 	// Existing forbids founding the group, which otherwise happens when every voter says that it has nothing.
 	// Set it once the voters have changed, and on a node that joins a running cluster.
 	Existing bool
@@ -81,8 +84,8 @@ type Status struct {
 	Last     lease.Seq // the end of the log
 	Voters   []NodeID
 	Learners []NodeID
-	// Placed is true on a leader whose group is where its Placement says, with every voter alive and up to date.
-	Placed bool
+	// UpToDate lists the voters that keep up with this replica, if it leads and can commit.
+	UpToDate []NodeID
 	// Waiting tells an operator why the replica takes no part, or has no leader. It is empty when all is well.
 	Waiting string
 	// NeedsRecovery is true when only a missing node's return, or Host.Recover, can end that wait.

@@ -31,8 +31,8 @@ type Obstacle uint8
 // The obstacles.
 const (
 	NoObstacle Obstacle = iota
-	NoMajority          // this replica cannot reach a majority of voters
-	SlowDisks           // every majority within reach has a disk that is slow or failing
+	NoMajority          // this replica is not part of a majority of voters that reach each other
+	SlowDisks           // its own disk fails, or every majority within reach has a slow or failing one
 )
 
 // noticeableSync is a sync time that makes up a fair share of an election.
@@ -41,7 +41,10 @@ const noticeableSync = 30 * time.Millisecond
 // Obstacle tells what holds a group up, as far as this node can see. A Machine may call it.
 func (h *Host) Obstacle(group uint32) Obstacle {
 	g := h.groupByID[group]
-	if g == nil || !g.majorityAlive() {
+	if g != nil && h.disk.err != nil {
+		return SlowDisks
+	}
+	if g == nil || g.doubt != nil || !g.votes(g.member) || !g.majorityAlive() || g.told.leadTerm != 0 && !g.serves() {
 		return NoMajority
 	}
 	if lag, ok := g.majorityLag(); !ok || lag >= noticeableSync {
@@ -58,7 +61,12 @@ func (h *Host) Status(group uint32) (Status, bool) {
 	}
 	status := Status{
 		Leader: nodeOf(g.leader), Leading: g.told.leadTerm != 0, Applied: g.log.at(g.log.applied).seq(), Last: g.log.last().seq(),
-		Voters: nodesOf(g.voters()), Learners: nodesOf(g.log.members.GetLearners()), Placed: g.placed(),
+		Voters: nodesOf(g.voters()), Learners: nodesOf(g.log.members.GetLearners()),
+	}
+	for _, voter := range g.voters() {
+		if g.serves() && g.upToDate(voter) {
+			status.UpToDate = append(status.UpToDate, nodeOf(voter))
+		}
 	}
 	status.Waiting, status.NeedsRecovery = g.waiting()
 	return status, true
@@ -72,7 +80,9 @@ func (g *group) waiting() (why string, needsRecovery bool) {
 	case h.disk.err != nil:
 		return fmt.Sprintf("the disk fails: %v", h.disk.err), false
 	case g.state == raft.StateLeader && g.lead.outrun:
-		return outrunText(positionOf(g.machine.Witnessed()), g.log.last()) + orRecover, true
+		return outrunText(g.witnessed(), g.log.last()) + orRecover, true
+	case g.told.leadTerm != 0 && !g.serves():
+		return "it leads, but too few of the other replicas take part", false
 	case g.leader != 0:
 		return "", false
 	case g.doubt != nil && g.doubt.recovery != 0:
@@ -94,6 +104,8 @@ func (g *group) waiting() (why string, needsRecovery bool) {
 		return "founding the group", false
 	case !majorityAmong(reached, voters) && g.leaderless() > orderly+askPeriod:
 		return "no majority: waiting for the data of " + h.names(absent) + orRecover, late
+	case g.doubt != nil && g.awaitsAll():
+		return "this disk may be old, and only " + h.names(g.silentVoters()) + " can tell" + orRecover, late
 	case g.doubt != nil:
 		why = "this disk may be old: waiting out a lease period"
 		if silent := g.silentVoters(); len(silent) > 0 {

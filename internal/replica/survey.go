@@ -57,7 +57,7 @@ func (s *survey) of(node NodeID) *standing {
 func (g *group) standing() *standing {
 	s := &standing{
 		Member: g.member, Term: g.log.term, Last: g.log.last(), Applied: g.log.applied, Voters: g.voters(),
-		Witnessed: positionOf(g.machine.Witnessed()), Leads: g.state == raft.StateLeader, Serves: g.serves(),
+		Witnessed: g.witnessed(), Leads: g.state == raft.StateLeader, Serves: g.serves(),
 		Doubts: g.doubt != nil, Fitness: g.fitness(), Claims: g.claims, heardAt: g.host.clock,
 	}
 	if !g.placement.Existing {
@@ -112,6 +112,9 @@ func (g *group) hear(s *standing) {
 	if s.Serves && !s.WantsYou && s.Term >= g.log.term && g.doubt == nil && !g.placement.names(h.config.Node) {
 		h.close(g)
 		return
+	}
+	if s.Member == g.leader && !s.Leads {
+		g.forgetLeader()
 	}
 	g.followRecovery(s)
 	if g.state == raft.StateLeader {

@@ -92,12 +92,12 @@ func (c *cluster) whole() bool {
 	for group, placement := range c.placements {
 		var leader Status
 		for _, n := range c.nodes {
-			if status := n.status(group); status.Placed {
+			if status := n.status(group); len(status.UpToDate) == len(placement.Voters) && len(status.Voters) == len(placement.Voters) {
 				leader = status
 			}
 		}
 		for _, id := range placement.Voters {
-			if status := c.node(id).status(group); !leader.Placed || status.Leader != leader.Leader ||
+			if status := c.node(id).status(group); !slices.Contains(leader.UpToDate, id) || status.Leader != leader.Leader ||
 				!slices.Equal(status.Voters, leader.Voters) || status.Last.Index+2 < leader.Last.Index {
 				return false
 			}
