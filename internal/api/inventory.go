@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -71,6 +72,9 @@ func (s *Server) apply(ctx context.Context, in *Body[ApplyRequest]) (result Appl
 			return nil, huma.Error409Conflict("someone changed the inventory after the differences were shown, so nothing was applied; try again")
 		}
 		plan, err := state.Plan(request.Wish, request.Prune)
+		if err == nil && slices.ContainsFunc(plan.Change.Stations, func(added *directory.Station) bool { return state.Station(added.ID) == nil }) {
+			plan, err = state.Avoiding(s.unreachable(ctx, state)...).Plan(request.Wish, request.Prune)
+		}
 		if problems, ok := errors.AsType[directory.Problems](err); ok {
 			return nil, huma.Error422UnprocessableEntity(problems.Error())
 		}

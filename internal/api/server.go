@@ -57,6 +57,7 @@ func New(n *node.Node) *Server {
 	for _, mount := range []func(){
 		s.mountHealth, s.mountStatus, s.mountCameras, s.mountIncidents, s.mountSamples, s.mountHistory,
 		s.mountInventory, s.mountKeys, s.mountTokens, s.mountAudit, s.mountBackup, s.mountMetrics, s.mountReconcile,
+		s.mountNodes, s.mountRecover,
 	} {
 		mount()
 	}

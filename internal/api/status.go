@@ -41,6 +41,7 @@ type NodeStatus struct {
 	Name               string    `json:"name"`
 	Zone               string    `json:"zone"`
 	Address            string    `json:"address"`
+	Draining           bool      `json:"draining,omitempty"`
 	Reachable          bool      `json:"reachable"`
 	Version            string    `json:"version,omitempty"`
 	Revision           uint64    `json:"revision" doc:"Of its copy of the directory."`
@@ -114,11 +115,7 @@ func (s *Server) Status(ctx context.Context) Status {
 	defer c.mu.Unlock()
 	if time.Since(c.at) > statusLife {
 		state := s.Node.Directory()
-		var nodes []uint32
-		for _, node := range state.Cluster.Nodes {
-			nodes = append(nodes, node.ID)
-		}
-		c.status, c.at = merge(state, c.report.All(context.WithoutCancel(ctx), nodes, Patience, struct{}{})), time.Now()
+		c.status, c.at = merge(state, c.report.All(context.WithoutCancel(ctx), state.NodeIDs(), Patience, struct{}{})), time.Now()
 	}
 	return c.status
 }
@@ -131,6 +128,7 @@ func merge(state *directory.State, reports []Result[nodeReport]) Status {
 	for i, report := range reports {
 		node, summary := state.Cluster.Nodes[i], report.Value.Node
 		summary.Name, summary.Zone, summary.Address, summary.Reachable = node.Name, node.Zone, node.Peer, report.Err == nil
+		summary.Draining = node.Draining
 		if report.Err != nil {
 			summary.Alarms = []Alarm{{"node_unreachable", report.Err.Error()}}
 		}

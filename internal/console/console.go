@@ -31,6 +31,13 @@ func codes(alarms []api.Alarm) string {
 	return cmp.Or(strings.Join(names, ","), "ok")
 }
 
+func nodeState(node api.NodeStatus) string {
+	if node.Draining {
+		return codes(node.Alarms) + ",draining"
+	}
+	return codes(node.Alarms)
+}
+
 // Status shows the nodes, the stations, and then each alarm in words.
 func Status(w io.Writer, status api.Status) {
 	var notes []string
@@ -43,7 +50,7 @@ func Status(w io.Writer, status api.Status) {
 	note("directory", status.Directory.Alarms)
 	table(w, "NODE\tZONE\tADDRESS\tVERSION\tHOSTS\tLEADS\tSYNC MS\tSTATE", func(w io.Writer) {
 		for _, n := range status.Nodes {
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%.1f\t%s\n", n.Name, n.Zone, n.Address, cmp.Or(n.Version, "-"), n.Hosts, n.Leads, n.SyncMs, codes(n.Alarms))
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d\t%d\t%.1f\t%s\n", n.Name, n.Zone, n.Address, cmp.Or(n.Version, "-"), n.Hosts, n.Leads, n.SyncMs, nodeState(n))
 			note("node "+n.Name, n.Alarms)
 		}
 	})

@@ -91,6 +91,7 @@ func New(now time.Duration, network actor.Network, config Config) (*Core, error)
 	c.registry.init(c)
 	c.replicas = replica.New(replica.Config{
 		Node: replica.NodeID(config.ID), Random: config.Random, Log: c.log, Write: config.Write, Open: c.open, Close: c.close,
+		Name: func(id replica.NodeID) string { return c.Directory().Names([]uint32{uint32(id)})[0] },
 		Send: func(to replica.NodeID, frame []byte) { c.sendPeer(uint32(to), replicaChannel, frame) },
 	})
 	var err error

@@ -118,5 +118,3 @@ func (m *member) Lead(time.Duration) {
 }
 
 func (m *member) Follow(time.Duration, bool) { m.proposed = nil }
-
-func (m *member) Witnessed() lease.Seq { return lease.Seq{} }

@@ -25,6 +25,7 @@ type registry struct {
 	founding    *directory.State // until the group has a state
 	member      *member          // nil unless this node has a replica of the directory group
 	submissions []*submission
+	balancer    balancer
 	asked       int // counts questions, to take the members in turn
 	nextAsk     time.Duration
 	doubts      int // answers in a row from the group's leader that it lacks what the copy has
@@ -37,6 +38,8 @@ type message struct {
 	Verdict *verdict          `cbor:",omitempty"`
 	Submit  *proposal         `cbor:",omitempty"`
 	Decided *decision         `cbor:",omitempty"`
+	Count   bool              `cbor:",omitempty"` // asks for a Census
+	Census  *census           `cbor:",omitempty"`
 }
 
 // position is how far a copy has come.
@@ -53,7 +56,7 @@ func (c *Core) Directory() *directory.State { return c.registry.copy.Load() }
 func (c *Core) Diverged() bool { return c.registry.doubts >= doubtsForAlarm }
 
 func (r *registry) init(core *Core) {
-	r.core = core
+	r.core, r.balancer.core = core, core
 	r.copy.Store(new(directory.State))
 }
 
@@ -78,6 +81,7 @@ func (r *registry) advance(now time.Duration) time.Duration {
 	if now >= r.nextAsk {
 		r.ask(now)
 	}
+	r.balancer.advance(now)
 	return min(r.nextAsk, r.resubmit(now))
 }
 
@@ -129,6 +133,10 @@ func (r *registry) handle(from uint32, m message) {
 		r.member.answer(from, *m.Ask)
 	case m.Submit != nil && r.member != nil:
 		r.member.propose(*m.Submit)
+	case m.Count:
+		r.send(from, message{Census: new(r.core.count())})
+	case m.Census != nil:
+		r.balancer.hear(from, *m.Census)
 	case m.Update != nil:
 		if updated, ok := r.copy.Load().Updated(*m.Update); ok {
 			r.doubts = 0

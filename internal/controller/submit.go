@@ -21,12 +21,15 @@ type submission struct {
 // once, from a later call of the Core: when the change is decided, or with Unknown once patience has run out.
 // An empty change tells when Member is up to date.
 func (c *Core) Submit(now time.Duration, change directory.Change, patience time.Duration, done func(directory.Outcome)) {
-	now = c.clock.local(now)
+	c.registry.submit(c.clock.local(now), change, patience, done)
+}
+
+func (r *registry) submit(now time.Duration, change directory.Change, patience time.Duration, done func(directory.Outcome)) {
 	if change.ID == 0 {
-		change.ID = c.config.Random.Uint64()
+		change.ID = r.core.config.Random.Uint64()
 	}
-	c.registry.submissions = append(c.registry.submissions, &submission{
-		proposal: proposal{ID: change.ID, From: c.config.ID, Change: directory.Encode(change)},
+	r.submissions = append(r.submissions, &submission{
+		proposal: proposal{ID: change.ID, From: r.core.config.ID, Change: directory.Encode(change)},
 		next:     now, deadline: now + patience, done: done,
 	})
 }

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -13,22 +12,9 @@ func NewCluster(nodes []Node, replicas int, after uint32) Cluster {
 	for i := range cluster.Nodes {
 		cluster.Nodes[i].ID = after + uint32(i) + 1
 	}
-	candidates := slices.Clone(cluster.Nodes)
-	inZone, onSite := map[string]int{}, map[string]int{}
-	crowding := func(n Node) int {
-		if n.Site == "" {
-			return 0
-		}
-		return 1 + onSite[n.Site]
-	}
-	for len(cluster.Members) < replicas && len(candidates) > 0 {
-		best := slices.MinFunc(candidates, func(a, b Node) int {
-			return cmp.Or(cmp.Compare(crowding(a), crowding(b)), cmp.Compare(inZone[a.Zone], inZone[b.Zone]))
-		})
-		cluster.Members = append(cluster.Members, best.ID)
-		inZone[best.Zone]++
-		onSite[best.Site]++
-		candidates = slices.DeleteFunc(candidates, func(n Node) bool { return n.ID == best.ID })
+	state := State{Cluster: cluster}
+	for range min(replicas, len(nodes)) {
+		cluster.Members = append(cluster.Members, state.bestMember(cluster.Members, cluster.Nodes))
 	}
 	return cluster
 }
@@ -49,7 +35,7 @@ func Start(cluster Cluster, wish Wish) (*State, error) {
 // ids, so that an old machine which comes back cannot join.
 func (s *State) Restored(nodes []Node, now time.Time) (*State, error) {
 	next := s.renumbered(s.Head()+1, s.Revision, now)
-	next.Cluster = NewCluster(nodes, s.Cluster.Replicas, s.Cluster.Nodes[len(s.Cluster.Nodes)-1].ID)
+	next.Cluster = NewCluster(nodes, s.Cluster.Replicas, s.lastNode())
 	next.Cluster.Revision, next.Cluster.Tokens = next.Revision, s.Cluster.Tokens
 	next.Cluster.Generation = max(s.Cluster.Generation+1, uint32(now.Unix()))
 	for _, station := range next.Stations {

@@ -6,50 +6,70 @@ import (
 	"slices"
 )
 
+// loads counts, for each node, the cameras of the stations that it hosts and of those that it should lead.
+type loads struct{ hosts, leads map[uint32]int }
+
+// weight is a station's share of a node's load. Even a station without cameras has a log to keep.
+func (s *Station) weight() int { return s.CameraCount + 1 }
+
+func (s *State) loads() loads {
+	l := loads{map[uint32]int{}, map[uint32]int{}}
+	for _, station := range s.Live() {
+		l.add(station.Nodes, station.weight())
+	}
+	return l
+}
+
+func (l loads) add(nodes []uint32, weight int) {
+	for _, node := range nodes {
+		l.hosts[node] += weight
+	}
+	l.leads[nodes[0]] += weight
+}
+
+func largestFirst(stations []*Station) []*Station {
+	return slices.SortedStableFunc(slices.Values(stations), func(a, b *Station) int { return cmp.Compare(b.CameraCount, a.CameraCount) })
+}
+
 // Place chooses nodes for those of the stations that have none: the station's own if it has nodes on site, and
 // otherwise the least loaded, in separate zones as far as possible. The one that leads the fewest cameras comes first.
 func (s *State) Place(stations []*Station) error {
-	hosts, leads := map[uint32]int{}, map[uint32]int{}
-	count := func(station *Station) {
-		for _, node := range station.Nodes {
-			hosts[node] += station.CameraCount + 1
-		}
-		leads[station.Nodes[0]] += station.CameraCount + 1
-	}
-	for _, station := range s.Live() {
-		count(station)
-	}
-	stations = slices.Clone(stations)
-	slices.SortStableFunc(stations, func(a, b *Station) int { return cmp.Compare(b.CameraCount, a.CameraCount) })
-	for _, station := range stations {
+	load := s.loads()
+	for _, station := range largestFirst(stations) {
 		if station.Removed || len(station.Nodes) > 0 {
 			continue
 		}
-		if station.Nodes = s.choose(station.Name, hosts); len(station.Nodes) == 0 {
-			return fmt.Errorf("station %s has no nodes on site, and the cluster has no central ones", station.Name)
+		pool := s.pool(station)
+		for len(station.Nodes) < min(s.Cluster.Replicas, len(pool)) {
+			station.Nodes = append(station.Nodes, s.bestAddition(station.Nodes, pool, load))
 		}
-		slices.SortStableFunc(station.Nodes, func(a, b uint32) int { return cmp.Compare(leads[a], leads[b]) })
-		count(station)
+		if len(station.Nodes) == 0 {
+			return fmt.Errorf("no node is in service for station %s, on its site or centrally", station.Name)
+		}
+		slices.SortStableFunc(station.Nodes, func(a, b uint32) int { return cmp.Compare(load.leads[a], load.leads[b]) })
+		load.add(station.Nodes, station.weight())
 	}
 	return nil
 }
 
-func (s *State) choose(station string, hosts map[uint32]int) []uint32 {
-	candidates := s.nodesAt(station)
-	if len(candidates) == 0 {
-		candidates = s.nodesAt("")
+// Avoiding returns the state as if the nodes were draining. A new station must be planned without nodes that are
+// down, since its group is founded only when all of its nodes answer. It gains the missing replicas later.
+func (s *State) Avoiding(nodes ...uint32) *State {
+	next := *s
+	next.Cluster.Nodes = slices.Clone(s.Cluster.Nodes)
+	for i, node := range next.Cluster.Nodes {
+		next.Cluster.Nodes[i].Draining = node.Draining || slices.Contains(nodes, node.ID)
 	}
-	var chosen []uint32
-	inZone := map[string]int{}
-	for len(chosen) < s.Cluster.Replicas && len(candidates) > 0 {
-		best := slices.MinFunc(candidates, func(a, b Node) int {
-			return cmp.Or(cmp.Compare(inZone[a.Zone], inZone[b.Zone]), cmp.Compare(hosts[a.ID], hosts[b.ID]))
-		})
-		chosen = append(chosen, best.ID)
-		inZone[best.Zone]++
-		candidates = slices.DeleteFunc(candidates, func(n Node) bool { return n.ID == best.ID })
+	return &next
+}
+
+// pool lists the nodes that a station may be given.
+func (s *State) pool(station *Station) []Node {
+	nodes := s.nodesAt(station.Name)
+	if len(nodes) == 0 {
+		nodes = s.nodesAt("")
 	}
-	return chosen
+	return slices.DeleteFunc(nodes, func(n Node) bool { return n.Draining })
 }
 
 func (s *State) nodesAt(site string) []Node {
@@ -60,4 +80,30 @@ func (s *State) nodesAt(site string) []Node {
 		}
 	}
 	return nodes
+}
+
+// inZoneOf counts those of the nodes that share a zone with the given one.
+func (s *State) inZoneOf(id uint32, nodes []uint32) (count int) {
+	node, _ := s.Node(id)
+	for _, otherID := range nodes {
+		if other, _ := s.Node(otherID); otherID != id && other.Zone == node.Zone {
+			count++
+		}
+	}
+	return count
+}
+
+// bestAddition is the node of the pool that best joins the others, or 0 if none is left.
+func (s *State) bestAddition(others []uint32, pool []Node, load loads) (best uint32) {
+	bestCrowd := 0
+	for _, node := range pool {
+		if slices.Contains(others, node.ID) {
+			continue
+		}
+		crowd := s.inZoneOf(node.ID, others)
+		if best == 0 || cmp.Or(cmp.Compare(crowd, bestCrowd), cmp.Compare(load.hosts[node.ID], load.hosts[best])) < 0 {
+			best, bestCrowd = node.ID, crowd
+		}
+	}
+	return best
 }

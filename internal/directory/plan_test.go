@@ -89,7 +89,9 @@ func TestPlanListsTheDifferences(t *testing.T) {
 }
 
 func TestPlanNamesWhatIsWrong(t *testing.T) {
-	one := func(row directory.CameraRow) directory.Wish { return directory.Wish{Cameras: []directory.CameraRow{row}} }
+	one := func(row directory.CameraRow) directory.Wish {
+		return directory.Wish{Cameras: []directory.CameraRow{row}}
+	}
 	for want, wish := range map[string]directory.Wish{
 		`c.csv:7: there is no station "dock"`:         one(directory.CameraRow{Source: "c.csv:7", Station: "dock", Name: "x"}),
 		"camera 1: weight is -1":                      one(directory.CameraRow{Station: "quay", Name: "x", Weight: new(-1.0)}),

@@ -33,6 +33,7 @@ type Cluster struct {
 	Revision uint64   // of its last change
 	Replicas int      // how many nodes host a station
 	Nodes    []Node   // in rising order of ID
+	LastNode uint32   // the highest id of a node that has been removed
 	Members  []uint32 // the nodes that host the directory group
 	Moved    bool     // Members has changed, so the group must never be founded afresh
 	Tokens   []Token
@@ -48,6 +49,8 @@ type Node struct {
 	Site    string         // the station on whose LAN it stands; empty at the detection site
 	Peer    string         // host:port for other nodes
 	Control netip.AddrPort // for cameras and meters
+	// Draining nodes get no station, and give up those that they have.
+	Draining bool
 }
 
 // Record is one line of the audit trail.
