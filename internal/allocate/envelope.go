@@ -65,7 +65,7 @@ func appendEnvelope(steps []step, bid Bid, from, to lease.Rate, base rank) []ste
 	hull[0] = corner{from, float32(bid.Curve.At(from)), math.MaxFloat32}
 	last := 0
 	for i := 1; hull[last].rate < to; i++ {
-		next := corner{rate: curve.Rates[i], accuracy: bid.Curve[i]}
+		next := corner{rate: bid.Curve.Rates[i], accuracy: bid.Curve.Accuracy[i]}
 		if next.rate <= from {
 			continue
 		}

@@ -26,10 +26,10 @@ type Table struct {
 }
 
 type camera struct {
-	ladder   lease.Ladder // from the last fill
-	steady   [lease.Rungs]window
-	count    uint8
-	steps    [maxSteps]step // ranks never rise along steps[:count]
+	ladder lease.Ladder // from the last fill
+	steady [lease.Rungs]window
+	count  uint8
+	steps  [maxSteps]step // ranks never rise along steps[:count]
 }
 
 // window is the range of cuts, exclusive at both ends, that leave one rung of a camera as it is. The zero window is empty.

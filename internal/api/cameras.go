@@ -137,8 +137,8 @@ func describeCamera(c *station.CameraStatus, learnt curve.Curve, withCurve bool)
 		camera.Accuracy = learnt.At(c.Rate)
 	}
 	if withCurve {
-		for _, accuracy := range learnt {
-			camera.Curve = append(camera.Curve, float32(math.Round(float64(accuracy)*1e4)/1e4))
+		for _, rate := range curve.Rates {
+			camera.Curve = append(camera.Curve, float32(math.Round(learnt.At(rate)*1e4)/1e4))
 		}
 	}
 	return camera

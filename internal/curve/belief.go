@@ -28,34 +28,33 @@ func (b *belief) standing(kind int) *standing {
 	return &b.fits[kind].standing
 }
 
-func (f *fit) observeAs(kind int, x *sample, p *prior) {
+func (f *fit) observeAs(kind int, x *sample) {
 	if kind != asTypical {
 		f.observeSigmoid(x)
 		return
 	}
-	typical := p.typical.curve.at(x.place)
-	f.observe(x, f.mean.top*typical+f.mean.bias, vector{top: typical, bias: 1}, p.typical.doubt.at(x.place))
+	f.observe(x, f.mean.top*x.typical+f.mean.bias, vector{top: x.typical, bias: 1}, x.typicalDoubt)
 }
 
 // observe takes a sample, before which the scene has changed with the given chance, and returns what that has added to
 // the camera's history. The chance must be 1 for the first sample, and above 0 for the others.
 func (b *belief) observe(x *sample, change float32, p *prior) history {
-	total := b.continueScene(x, 1-change, p)
+	total := b.continueScene(x, 1-change)
 	total += b.startScene(x, change, negligible*total, p)
 	return b.settle(total)
 }
 
 // continueScene updates the hypotheses that are held, and returns their new weight.
-func (b *belief) continueScene(x *sample, chance float32, p *prior) (total float32) {
+func (b *belief) continueScene(x *sample, chance float32) (total float32) {
 	for kind := range kinds {
 		s := b.standing(kind)
 		if s.weight *= chance; s.weight == 0 {
 			continue
 		}
 		if kind == asFreeform {
-			b.free.observe(x, &p.typical)
+			b.free.observe(x)
 		} else {
-			b.fits[kind].observeAs(kind, x, p)
+			b.fits[kind].observeAs(kind, x)
 		}
 		total += s.weight
 	}
@@ -71,13 +70,13 @@ func (b *belief) startScene(x *sample, chance, least float32, p *prior) (total f
 		case kind == asFreeform:
 			fresh := freshFreeform
 			fresh.standing = newScene(chance * share)
-			fresh.observe(x, &p.typical)
+			fresh.observe(x)
 			b.free.merge(&fresh)
 			total += fresh.weight
 		default:
 			fresh := p.fresh[kind]
 			fresh.standing = newScene(chance * share)
-			fresh.observeAs(kind, x, p)
+			fresh.observeAs(kind, x)
 			b.fits[kind].merge(&fresh)
 			total += fresh.weight
 		}
@@ -104,9 +103,9 @@ func (b *belief) settle(total float32) (news history) {
 	return news
 }
 
-// expect writes the expected curve, if the scene has since changed with the given chance.
-func (b *belief) expect(c *Curve, change float32, p *prior) {
-	*c = Curve{}
+// expect is the expected curve, if the scene has since changed with the given chance.
+func (b *belief) expect(change float32, t *typical) Curve {
+	var smooth row
 	var total, typical, bias float32
 	for kind := range kinds {
 		weight := b.standing(kind).weight
@@ -114,19 +113,24 @@ func (b *belief) expect(c *Curve, change float32, p *prior) {
 		case weight < visible:
 			continue
 		case kind == asFreeform:
-			b.free.addDeparture(c)
+			b.free.addDeparture(&smooth)
 			typical += weight
 		case kind == asTypical:
 			typical += weight * b.fits[kind].mean.top
 		default:
 			// A curve that no sigmoid matches borrows some of its height from the bias, so that is kept.
-			b.fits[kind].addSigmoid(c)
+			b.fits[kind].addSigmoid(&smooth)
 			bias += weight * b.fits[kind].mean.bias
 		}
 		total += weight
 	}
 	scale := (1 - change) / total
-	for i := range c {
-		c[i] = clamp(scale*(c[i]+bias)+(scale*typical+change)*p.typical.curve[i], leastAccuracy, mostAccuracy)
+	c := t.outline
+	for i, value := range smooth {
+		if near := t.moved[i]; near.part != 0 {
+			value = between(smooth[:], near)
+		}
+		c.Accuracy[i] = clamp(scale*(value+bias)+(scale*typical+change)*c.Accuracy[i], leastAccuracy, mostAccuracy)
 	}
+	return c
 }

@@ -28,6 +28,25 @@ func staircase(random *rand.Rand) shape {
 	return func(mbps float64) float64 { return base + steps[0](mbps) + steps[1](mbps) + steps[2](mbps) }
 }
 
+// treads is flat but for short straight rises, like the curve of an encoder with a few presets.
+func treads(random *rand.Rand) shape {
+	type rise struct{ from, to, height float64 }
+	var rises []rise
+	base := uniform(random, 0.05, 0.4)
+	left := uniform(random, 0.75, 0.98) - base
+	for mbps := logUniform(random, 0.35, 1); mbps < 8; mbps *= uniform(random, 1.5, 3) {
+		r := rise{mbps, mbps * uniform(random, 1.03, 1.3), left * uniform(random, 0.25, 0.7)}
+		rises, left = append(rises, r), left-r.height
+	}
+	return func(mbps float64) float64 {
+		accuracy := base
+		for _, r := range rises {
+			accuracy += r.height * min(max((mbps-r.from)/(r.to-r.from), 0), 1)
+		}
+		return accuracy
+	}
+}
+
 func always(s shape) func(*rand.Rand) shape { return func(*rand.Rand) shape { return s } }
 
 // mixed is a station of 20 cameras times the scale, in three groups, after a change to each.
@@ -44,8 +63,9 @@ func mixed(scale int, change func(index int, g *group)) station {
 	return s
 }
 
-func steepen(low, high float64) func(int, *group) {
-	return func(i int, g *group) { g.draw = hills(0.3/float64(int(1)<<i), []float64{2.5, 1.5, 1}[i], low, high) }
+// steepen makes the curves up to three times as steep as the steepest usual one.
+func steepen(least float64) func(int, *group) {
+	return func(i int, g *group) { g.draw = hills(0.3/float64(int(1)<<i), []float64{2.5, 1.5, 1}[i], least, 6) }
 }
 
 // cases change the groups of a mixed station.
@@ -74,9 +94,9 @@ var cases = []struct {
 	{"uneven", 15, 0.3, func(_ int, g *group) { g.noise, g.noiseSpread = 0.02, 5 }},
 	{"biased", 15, 0.18, func(_ int, g *group) { g.bias = 0.05 }},
 	{"wild", 15, 0.2, func(_ int, g *group) { g.wild = 0.05 }},
-	{"cliffs", 15, 0.6, steepen(4, 6)},
-	{"any-steep", 15, 0.5, steepen(1, 6)},
+	{"cliffs", 15, 0.6, steepen(4)},
+	{"any-steep", 15, 0.5, steepen(1)},
 	{"same-hill", 15, 0.08, func(i int, g *group) { g.draw = always(hill(0.9, 1/float64(1+i), 2)) }},
-	{"same-stairs", 15, 0.35, func(i int, g *group) { g.draw = always(staircase(rand.New(rand.NewPCG(uint64(i), 0)))) }},
+	{"same-stairs", 15, 0.4, func(_ int, g *group) { g.shared = treads }},
 	{"own-stairs", 15, 5.5, func(_ int, g *group) { g.draw = staircase }},
 }

@@ -8,11 +8,13 @@ const wander = 2e-7
 
 // sample is one measurement, with what the hypotheses need to weigh it.
 type sample struct {
-	place
-	logRate  float32
-	accuracy float32
-	noise    float32 // a variance
-	wild     float32 // the chance that it is nonsense, in which case any accuracy is as likely as another
+	logRate      float32
+	along        float32 // the same, from 0 at the floor to 1 at the ceiling
+	typical      float32 // the group's typical accuracy there
+	typicalDoubt float32 // and its variance
+	accuracy     float32
+	noise        float32 // a variance
+	wild         float32 // the chance that it is nonsense, in which case any accuracy is as likely as another
 }
 
 // history is what a hypothesis says has happened, beyond what its learner has already concluded. Hypotheses carry it

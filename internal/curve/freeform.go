@@ -23,27 +23,20 @@ type freeform struct {
 var freshFreeform = func() (f freeform) {
 	for i := range knots {
 		for j := range knots {
-			gap := math.Abs(float64(i-j)) * gridStep * (Points - 1) / (knots - 1)
+			gap := math.Abs(float64(i-j)) * logSpan / (knots - 1)
 			f.spread[i][j] = float32(departureSize * departureSize * math.Exp(-gap/departureReach))
 		}
 	}
 	return f
 }()
 
-func betweenKnots(p place) (knot int, part float32) {
-	x := (float32(p.cell) + p.part) * (knots - 1) / (Points - 1)
-	knot = min(int(x), knots-2)
-	return knot, x - float32(knot)
-}
-
-func (f *freeform) observe(x *sample, typical *typical) {
-	k, part := betweenKnots(x.place)
+func (f *freeform) observe(x *sample) {
+	p := locate(x.along, knots)
 	var gain [knots]float32
 	for i := range gain {
-		gain[i] = (1-part)*f.spread[k][i] + part*f.spread[k+1][i]
+		gain[i] = between(f.spread[i][:], p)
 	}
-	step, shrink := f.weigh(x, typical.curve.at(x.place)+(1-part)*f.mean[k]+part*f.mean[k+1],
-		(1-part)*gain[k]+part*gain[k+1]+roughness*roughness)
+	step, shrink := f.weigh(x, x.typical+between(f.mean[:], p), between(gain[:], p)+roughness*roughness)
 	for i := range gain {
 		f.mean[i] += step * gain[i]
 		for j := range gain {
@@ -72,9 +65,8 @@ func (f *freeform) merge(other *freeform) {
 }
 
 // addDeparture adds the expected departure, times the hypothesis's weight.
-func (f *freeform) addDeparture(c *Curve) {
+func (f *freeform) addDeparture(c *row) {
 	for i := range c {
-		k, part := betweenKnots(place{cell: uint8(i)})
-		c[i] += f.weight * ((1-part)*f.mean[k] + part*f.mean[k+1])
+		c[i] += f.weight * between(f.mean[:], locate(float32(i)/(Points-1), knots))
 	}
 }

@@ -98,8 +98,11 @@ func (l *Learner) repeats(rate lease.Rate) bool {
 func (l *Learner) interpret(r reading) (x sample, change float32) {
 	p := l.pool
 	expected := p.changes * r.seconds
-	noise := max(l.noise*p.noise, leastNoise*leastNoise)
-	return sample{locate(r.rate), log(float32(r.rate.Mbps())), r.accuracy, noise, p.wild}, expected / (1 + expected)
+	x = sample{logRate: log(float32(r.rate.Mbps())), accuracy: r.accuracy, wild: p.wild}
+	x.noise = max(l.noise*p.noise, leastNoise*leastNoise)
+	x.along = clamp((x.logRate-logFloor)/float32(logSpan), 0, 1)
+	x.typical, x.typicalDoubt = p.prior.typical.at(x.along)
+	return x, expected / (1 + expected)
 }
 
 func (l *Learner) remember(r reading) {
@@ -150,10 +153,9 @@ func (l *Learner) Revision() int {
 }
 
 // Curve works out the expected accuracy at each rate.
-func (l *Learner) Curve() (c Curve) {
+func (l *Learner) Curve() Curve {
 	if l.samples == 0 {
-		return l.pool.prior.typical.curve
+		return l.pool.prior.typical.outline
 	}
-	l.belief.expect(&c, l.doubt, &l.pool.prior)
-	return c
+	return l.belief.expect(l.doubt, &l.pool.prior.typical)
 }

@@ -22,7 +22,7 @@ func TestLossStaysWithinItsLimitInEveryCase(t *testing.T) {
 }
 
 func TestLearnerIsNearlyAsGoodAsBayesToldTheDistribution(t *testing.T) {
-	for name, change := range map[string]func(int, *group){"plain": func(int, *group) {}, "cliffs": steepen(4, 6)} {
+	for name, change := range map[string]func(int, *group){"plain": func(int, *group) {}, "cliffs": steepen(4)} {
 		s := mixed(5, change)
 		got, bound := s.run(learnt, 9, time.Minute).lost, s.run(ideal, 9, time.Minute).lost
 		if got > 1.3*bound {
@@ -55,8 +55,9 @@ func (f *feed) give(count int, truth shape, learners ...*curve.Learner) {
 
 // worstError is NaN if any point is.
 func worstError(l *curve.Learner, truth shape) (worst float64) {
-	for i, accuracy := range l.Curve() {
-		worst = max(worst, math.Abs(float64(accuracy)-truth(curve.Rates[i].Mbps())))
+	learnt := l.Curve()
+	for i, rate := range learnt.Rates {
+		worst = max(worst, math.Abs(float64(learnt.Accuracy[i])-truth(rate.Mbps())))
 	}
 	return worst
 }
@@ -88,7 +89,7 @@ func TestLoneCameraLearnsAnyShapeAndFollowsAChange(t *testing.T) {
 func TestCameraWithoutSamplesHasADefaultAndThenItsGroupsCurve(t *testing.T) {
 	pool := curve.NewPool()
 	l := pool.NewLearner()
-	first, revision := l.Curve(), l.Revision()
+	first, revision := l.Curve().Accuracy, l.Revision()
 	for i := 1; i < curve.Points; i++ {
 		if first[i] <= first[i-1] || first[i] > 1 {
 			t.Fatalf("the default curve is %v", first)
@@ -198,5 +199,21 @@ func TestDaysOfExactSamplesOfOneSceneDoNoHarm(t *testing.T) {
 		if e := worstError(l, truth); !(e < 0.02) {
 			t.Errorf("shape %d is off by %.3f", i, e)
 		}
+	}
+}
+
+func TestGroupPlacesACornerBetweenTheUsualRates(t *testing.T) {
+	corner := math.Sqrt(curve.Rates[20].Mbps() * curve.Rates[21].Mbps())
+	truth := func(mbps float64) float64 { return 0.2 + 0.6*min(max((mbps/corner-0.9)/0.1, 0), 1) }
+	all := learners(curve.NewPool(), 100)
+	newFeed().give(60, truth, all...)
+	learnt := all[0].Curve()
+	for i := 1; i < curve.Points; i++ {
+		if learnt.Rates[i] <= learnt.Rates[i-1] {
+			t.Fatalf("the rates do not rise: %v", learnt.Rates)
+		}
+	}
+	if rise := learnt.At(lease.FromMbps(corner)) - learnt.At(lease.Floor); rise < 0.58 {
+		t.Errorf("at the corner the curve has risen by %.3f of 0.6", rise)
 	}
 }

@@ -3,7 +3,9 @@ package curve
 import "time"
 
 const (
-	refitEvery = 500 * time.Millisecond
+	// A pool refits its prior when it has had a few samples, and has aged by a part in refitAging, within limits.
+	refitSamples, refitAging  = 4, 16
+	soonestRefit, latestRefit = 500 * time.Millisecond, 2 * time.Second
 
 	// A pool remembers beliefs, and samples and events, for at most this many seconds. A young one forgets faster,
 	// since its cameras reached their first beliefs knowing nothing.
@@ -32,8 +34,9 @@ type Pool struct {
 	history          history
 	seconds, samples float32 // that history covers
 
-	learners, taught, refits int
-	born, refitted           time.Duration
+	learners, refits      int
+	taught, taughtAtRefit int // counts of samples
+	born, refitted        time.Duration
 }
 
 // NewPool returns a pool that has seen no samples.
@@ -63,7 +66,8 @@ func (p *Pool) learn(at time.Duration, l lesson) {
 	p.seconds += l.seconds
 	p.samples++
 	p.learnNoise(l)
-	if at-p.refitted >= refitEvery {
+	due := p.refitted + min(max((at-p.born)/refitAging, soonestRefit), latestRefit)
+	if at >= due && p.taught-p.taughtAtRefit >= refitSamples {
 		p.age(at)
 	}
 }
@@ -75,7 +79,7 @@ func (p *Pool) learnNoise(l lesson) {
 
 	x, same := l.sample, &l.belief.fits[asTypical]
 	accuracy := x.accuracy - same.weight*same.mean.bias
-	miss := accuracy - p.prior.typical.curve.at(x.place)
+	miss := accuracy - x.typical
 	trust := clamp(1-l.news.wild, 0, 1)
 	p.scatter += gain * trust * min(p.noise/x.noise, 1) * (miss*miss - p.scatter)
 	// A camera is given a rate because its own curve is high there, so that sample speaks for the group only if the
@@ -85,18 +89,18 @@ func (p *Pool) learnNoise(l lesson) {
 	}
 	// Scatter among cameras counts as noise, or a varied group's typical curve would follow every accident. It counts
 	// by half, since while the fit is poor much of it is the fit's own error.
-	p.prior.typical.add(x.place, accuracy, trust/(x.noise+max(p.scatter-p.noise, 0)/2))
+	p.prior.typical.add(x.along, accuracy, trust/(x.noise+max(p.scatter-p.noise, 0)/2))
 }
 
 // age refits the prior and lets the evidence fade.
 func (p *Pool) age(now time.Duration) {
 	passed, age := float32((now - p.refitted).Seconds()), float32((now - p.born).Seconds())
-	p.refitted = now
+	p.refitted, p.taughtAtRefit = now, p.taught
 	memory := clamp(age/8, 1, beliefMemory)
 	p.refit(memory)
 
 	// Evidence fades only as more comes to replace it, so a long silence does not erase it.
-	passed = min(passed, 2)
+	passed = min(passed, 3)
 	p.census.fade(exp(-passed / memory))
 	p.prior.typical.fade(exp(-passed / clamp(2*age, 1, sampleMemory)))
 	keep := exp(-passed / clamp(age/2, 1, sampleMemory))

@@ -21,6 +21,9 @@ const (
 	// without end.
 	mostSpread = 0.8
 
+	// Below this share of the cameras, those that follow the typical curve are too few for its corners to matter.
+	cornersMatter = 0.3
+
 	// A sigmoid passes this much of its share to each neighbour.
 	shareSpill = 0.1
 	// There are many shares to learn, so the assumption about them counts for more.
@@ -100,7 +103,7 @@ func (p *prior) refit(c *census, seconds float32) {
 	f.mean.logSteep, f.spread.ss = c.logSteep.estimate(assumed, assumedLogSteep, assumedLogSteepSpread, leastLogSteepSpread)
 	_, f.spread.bb = c.bias.estimate(assumed, 0, assumedBiasSpread, leastBiasSpread)
 	f.spread.mm = middleStep * middleStep / 4
-	var base Curve
+	var base row
 	var sigmoidShare float32
 	for _, share := range p.shares[:sigmoids] {
 		sigmoidShare += share
@@ -115,6 +118,7 @@ func (p *prior) refit(c *census, seconds float32) {
 		bb: typicalBiasSpread*typicalBiasSpread + f.spread.bb,
 	}}
 	p.typical.refit(&base)
+	p.typical.trace(p.shares[asTypical]+p.shares[asFreeform] > cornersMatter)
 }
 
 func (p *prior) refitShares(c *census, assumed float32) {

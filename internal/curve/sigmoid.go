@@ -16,10 +16,10 @@ func (f *fit) observeSigmoid(x *sample) {
 }
 
 // addSigmoid adds the fit's expected curve, times its weight.
-func (f *fit) addSigmoid(c *Curve) {
+func (f *fit) addSigmoid(c *row) {
 	steep := exp(f.mean.logSteep)
 	steep *= blur(steep * steep * f.spread.mm)
-	odds, ratio := float64(exp(-steep*(logFloor-f.mean.middle))), math.Exp(-float64(steep)*gridStep)
+	odds, ratio := float64(exp(-steep*(logFloor-f.mean.middle))), math.Exp(-float64(steep)*logSpan/(Points-1))
 	top := f.weight * f.mean.top
 	for i := range c {
 		c[i] += top / float32(1+odds)

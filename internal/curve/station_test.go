@@ -26,7 +26,8 @@ type group struct {
 	count       int
 	weight      float64
 	draw        func(*rand.Rand) shape
-	demand      [2]float64 // Mbit/s, drawn at each scene; zero means the ceiling
+	shared      func(*rand.Rand) shape // if set, one draw of this is every scene of every camera
+	demand      [2]float64             // Mbit/s, drawn at each scene; zero means the ceiling
 	sceneEvery  time.Duration
 	noise, bias float64
 	noiseSpread float64                // if set, a camera's noise is up to this many times more or less
@@ -83,7 +84,7 @@ func (c *camera) newScene(now time.Duration, draw func(*rand.Rand) shape) {
 	if now > 0 && c.most != before {
 		c.DemandChanged()
 	}
-	const fine = 300
+	const fine = 800
 	c.rates, c.worth = c.rates[:0], c.worth[:0]
 	for i := range fine + 1 {
 		rate := lease.Floor.Mbps() * math.Pow(float64(c.most)/float64(lease.Floor), float64(i)/fine)
@@ -151,7 +152,10 @@ type outcome struct {
 
 func (s station) run(method method, seed uint64, length time.Duration) outcome {
 	var cameras []*camera
-	for _, g := range s.groups {
+	for i, g := range s.groups {
+		if g.shared != nil {
+			g.draw = always(g.shared(rand.New(rand.NewPCG(seed, ^uint64(i)))))
+		}
 		newLearner := method(g)
 		for range g.count {
 			c := &camera{group: g, random: rand.New(rand.NewPCG(seed, uint64(len(cameras)))), rate: lease.Floor}

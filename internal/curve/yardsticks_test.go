@@ -69,11 +69,12 @@ func (b *bayes) Observe(at time.Duration, rate lease.Rate, accuracy float64) {
 
 func (b *bayes) Revision() int { return b.revision }
 
-func (b *bayes) Curve() (mean curve.Curve) {
+func (b *bayes) Curve() curve.Curve {
+	mean := curve.Curve{Rates: curve.Rates}
 	for i := range b.scenes {
 		if chance := float32(b.chance(i)); chance > 1e-5 {
-			for point := range mean {
-				mean[point] += chance * b.scenes[i][point]
+			for point := range curve.Points {
+				mean.Accuracy[point] += chance * b.scenes[i].Accuracy[point]
 			}
 		}
 	}
