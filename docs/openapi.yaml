@@ -558,6 +558,9 @@ components:
           type: integer
         name:
           type: string
+        not_ready:
+          description: Why /readyz fails, if it does.
+          type: string
         reachable:
           type: boolean
         revision:

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -166,7 +167,7 @@ func TestPostedSamplesReplaceTheDefaultCurve(t *testing.T) {
 	}
 	await(detector, "POST /v1/samples", samples, func(s api.SamplesTaken) bool { return s.Taken == 20 && slices.Equal(s.Unknown, []string{"nobody"}) })
 	await(c.via(1), "GET /v1/explain?camera=gate", nil, func(e api.Explanation) bool {
-		return e.Camera.Samples > 0 && e.Camera.Why == station.WhyMax && e.Camera.Accuracy > 0.35 && e.Camera.Accuracy < 0.45
+		return e.Camera.Samples > 0 && math.Abs(float64(e.Camera.Curve[slices.IndexFunc(e.CurveMbps, func(r float64) bool { return r >= 2 })])-0.4) < 0.05
 	})
 	await(c.via(0), "GET /v1/status?station=quay", nil, func(s api.Status) bool { return s.Stations[0].DefaultCurves == 1 })
 	samples.Samples[0].Accuracy = 95
@@ -206,7 +207,7 @@ func TestAWipedNodeRejoins(t *testing.T) {
 		t.Fatal(err)
 	}
 	c.run(0)
-	c.awaitReady()
+	c.awaitVoters()
 	c.stops[1]()
 	fleet.AwaitGrants(t)
 	if got := call[directory.Wish](c.via(0), "GET /v1/inventory", nil); len(got.Cameras) != 5 {

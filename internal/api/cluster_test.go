@@ -8,14 +8,17 @@ import (
 	"log/slog"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"example.com/tidegate/internal/api"
 	"example.com/tidegate/internal/api/client"
 	"example.com/tidegate/internal/clustertest"
 	"example.com/tidegate/internal/config"
+	"example.com/tidegate/internal/controller"
 	"example.com/tidegate/internal/directory"
 	"example.com/tidegate/internal/node"
 )
@@ -63,7 +66,7 @@ func start(t *testing.T, onSite int) *cluster {
 	for i := range specs {
 		c.run(i)
 	}
-	c.awaitReady()
+	c.awaitVoters()
 	return c
 }
 
@@ -82,9 +85,19 @@ func (c *cluster) run(i int) {
 	c.t.Cleanup(c.stops[i])
 }
 
-func (c *cluster) awaitReady() {
-	for i := range c.nodes {
-		clustertest.Eventually(c.t, func() error { return c.via(i).try("GET /readyz", nil, new(api.Health)) })
+// awaitVoters waits until every node takes part in all its groups.
+func (c *cluster) awaitVoters() {
+	for _, n := range c.nodes {
+		clustertest.Eventually(c.t, func() error {
+			return must(node.Call(c.t.Context(), n, func(_ time.Duration, core *controller.Core) error {
+				id := n.Settings.ID
+				if c.state.IsMember(id) && (!core.Votes(directory.Group) || core.Member() == nil) || core.Directory().Revision == 0 ||
+					slices.ContainsFunc(c.state.Stations, func(s *directory.Station) bool { return s.Hosted(id) && !core.Votes(s.ID) }) {
+					return fmt.Errorf("node %d does not vote everywhere", id)
+				}
+				return nil
+			}))
+		})
 	}
 }
 

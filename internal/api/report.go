@@ -49,12 +49,16 @@ func (r stationReport) fresherThan(other stationReport) bool {
 
 func (s *Server) report(ctx context.Context, _ struct{}) (nodeReport, error) {
 	var hosted []uint32
-	report, err := node.Call(ctx, s.Node, func(_ time.Duration, core *controller.Core) nodeReport {
+	report, err := node.Call(ctx, s.Node, func(now time.Duration, core *controller.Core) nodeReport {
 		for id := range core.Stations() {
 			hosted = append(hosted, id)
 		}
 		group, _ := core.Replicas().Status(directory.Group)
-		return nodeReport{Node: describeNode(core), LeadsDirectory: group.Leading, stats: core.Stats()}
+		report := nodeReport{Node: describeNode(core), LeadsDirectory: group.Leading, stats: core.Stats()}
+		if err := s.ready(now, core); err != nil {
+			report.Node.NotReady = err.Error()
+		}
+		return report
 	})
 	if err != nil {
 		return nodeReport{}, err

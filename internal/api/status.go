@@ -43,6 +43,7 @@ type NodeStatus struct {
 	Address            string    `json:"address"`
 	Draining           bool      `json:"draining,omitempty"`
 	Reachable          bool      `json:"reachable"`
+	NotReady           string    `json:"not_ready,omitempty" doc:"Why /readyz fails, if it does."`
 	Version            string    `json:"version,omitempty"`
 	Revision           uint64    `json:"revision" doc:"Of its copy of the directory."`
 	Hosts              int       `json:"hosts" doc:"Stations."`
@@ -130,6 +131,7 @@ func merge(state *directory.State, reports []Result[nodeReport]) Status {
 		summary.Name, summary.Zone, summary.Address, summary.Reachable = node.Name, node.Zone, node.Peer, report.Err == nil
 		summary.Draining = node.Draining
 		if report.Err != nil {
+			summary.NotReady = "it does not answer"
 			summary.Alarms = []Alarm{{"node_unreachable", report.Err.Error()}}
 		}
 		status.Nodes = append(status.Nodes, summary)

@@ -56,7 +56,7 @@ func (s *Station) Status(now time.Duration) Status {
 	status.Delivered, status.Queue, status.MeterSilent, status.FloorsDoNotFit = advice.Delivered, advice.Queue, advice.MeterSilent, advice.Pause
 	s.VisitCameras(now, func(c *CameraStatus) {
 		status.Granted += c.Granted
-		status.Silent += count(c.Silent)
+		status.Silent += count(c.Silent && !c.Revoked)
 		status.Unleased += count(c.Unleased && !c.Silent)
 		status.Paused += count(c.Why == WhyPaused)
 		status.Incidents += count(c.Incident)

@@ -56,7 +56,11 @@ func (c *Client) Call(ctx context.Context, method, path string, in, out any) (er
 			return err
 		}
 	}
-	return c.call(ctx, method, c.server, path, in, out)
+	err = c.call(ctx, method, c.server, path, in, out)
+	if failure, ok := errors.AsType[*Error](err); ok && failure.Status == 0 {
+		c.server = "" // the next call chooses again
+	}
+	return err
 }
 
 // choose asks all servers at once, so that one which hangs costs no time. A node that has yet to fetch the
