@@ -168,6 +168,7 @@ func TestIncident(t *testing.T) {
 	}
 	unheard := func(s *story) { s.ask(9000*ms, 480*ms, record.RefusedByAgent, "") }
 	leaderless := func(s *story) { s.ask(9000*ms, 400*ms, record.Refused, record.NoLeader) }
+	isolated := func(s *story) { s.ask(9000*ms, 400*ms, record.Refused, record.NoMajority) }
 	nodes := func(ask func(*story), states ...record.Node) func(*story) {
 		return func(s *story) {
 			ask(s)
@@ -213,7 +214,10 @@ func TestIncident(t *testing.T) {
 			unheard(s)
 			s.paths = []record.Record{&record.Path{At: 8900 * ms, RoundTrip: time.Second}, &record.Path{At: 9500 * ms, RoundTrip: 149 * ms}}
 		}, broken},
-		"no leader just after one died": {nodes(leaderless, record.Node{At: 8990 * ms, Name: "n1"}), broken},
+		"no leader just after one died":            {nodes(leaderless, record.Node{At: 8990 * ms, Name: "n1"}), broken},
+		"no leader for slow disks":                 {nodes(leaderless, dead, record.Node{At: 8000 * ms, Name: "n2", Running: true, SyncDelay: time.Second}), broken},
+		"no majority, says a node that is cut off": {tell: nodes(isolated, record.Node{At: 8990 * ms, Name: "n1", Running: true, CutFromPeers: true})},
+		"no majority, with all connected":          {isolated, broken},
 		"no leader in a young majority": {tell: nodes(leaderless, dead, record.Node{At: 2000 * ms, Name: "n2"},
 			record.Node{At: 5401 * ms, Name: "n2", Running: true})},
 		"no leader in a settled majority": {nodes(leaderless, dead, record.Node{At: 2000 * ms, Name: "n2"},

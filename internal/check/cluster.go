@@ -81,23 +81,26 @@ func (c *cluster) of(station record.Station, clockError time.Duration) *group {
 
 // reachable says whether one majority could reach each other and the cameras throughout.
 func (g *group) reachable(when span) bool {
-	return g.majority(when, func(n *node, when span) bool { return n.serving.covers(when) })
+	fit, all := g.count(when, func(n *node) spans { return n.serving })
+	return fit > all/2
 }
 
-// settled says whether one majority could, throughout, also write to its disks, as an election needs.
-func (g *group) settled(when span) bool {
-	return g.majority(when, func(n *node, when span) bool { return n.serving.covers(when) && n.storing.covers(when) })
+// whole says whether all replicas could reach each other throughout.
+func (g *group) whole(when span) bool {
+	fit, all := g.count(when, func(n *node) spans { return n.peered })
+	return fit == all && all > 0
 }
 
-func (g *group) majority(when span, fit func(*node, span) bool) bool {
+// count says how many of all the replicas were members, and in some state, throughout.
+func (g *group) count(when span, state func(*node) spans) (fit, all int) {
 	when = span{when.from - g.clockError, when.to + g.clockError}
-	replicas, count := g.replicas(when), 0
+	replicas := g.replicas(when)
 	for _, name := range replicas {
-		if n := g.nodes[name]; n != nil && fit(n, when) && g.member(n, when) {
-			count++
+		if n := g.nodes[name]; n != nil && state(n).covers(when) && g.member(n, when) {
+			fit++
 		}
 	}
-	return count > len(replicas)/2
+	return fit, len(replicas)
 }
 
 // replicas is none if they changed meanwhile.
@@ -123,7 +126,8 @@ func (g *group) member(n *node, when span) bool {
 	return true
 }
 
-// rejoinedAt is the end of the first settleTime that the node spent with a majority of members.
+// rejoinedAt is the end of the first settleTime that the node spent with a majority of members, all of them with
+// working disks.
 func (g *group) rejoinedAt(loss diskLoss) time.Duration {
 	if at, known := g.rejoined[loss]; known {
 		return at
@@ -131,8 +135,10 @@ func (g *group) rejoinedAt(loss diskLoss) time.Duration {
 	g.rejoined[loss] = forever // it cannot be part of the majority that takes it back
 	for _, from := range g.changes {
 		when := span{from, from + settleTime}
-		if from >= loss.at && loss.node.storing.covers(when) &&
-			g.majority(when, func(n *node, when span) bool { return n.storing.covers(when) }) {
+		if from < loss.at || !loss.node.storing.covers(when) {
+			continue
+		}
+		if fit, all := g.count(when, func(n *node) spans { return n.storing }); fit > all/2 {
 			g.rejoined[loss] = when.to
 			break
 		}

@@ -19,7 +19,7 @@ const (
 type incidentJudge struct {
 	*tally
 	open     map[requestID]*request
-	refusals []*request // by the agent, or for lack of a leader
+	refusals []*request // by the agent, or for lack of a leader or a majority
 	muted    cameraSpans
 	frozen   cameraSpans
 	badPath  spans
@@ -116,7 +116,7 @@ func (j *incidentJudge) close(q *request, ranUntil time.Duration) {
 		}
 	case answer.Outcome == record.Refused && answer.Reason == "":
 		j.breach(q.at, "camera %d's request %d was refused with no reason", q.camera, q.id)
-	case answer.Outcome != record.Refused || answer.Reason == record.NoLeader:
+	case answer.Outcome != record.Refused || answer.Reason == record.NoLeader || answer.Reason == record.NoMajority:
 		j.refusals = append(j.refusals, q)
 	}
 }
@@ -136,13 +136,14 @@ func (j *incidentJudge) finish(replicas *group) {
 		if j.muted[q.camera].touches(waited) || j.frozen[q.camera].touches(waited) || j.badPath.touches(waited) {
 			continue
 		}
-		if q.answer.Outcome != record.Refused {
-			if replicas.reachable(waited) {
-				j.breach(q.at, "no controller answered camera %d's request %d, though a majority was in reach", q.camera, q.id)
-			}
-		} else if replicas.settled(span{waited.to - settleTime, waited.to}) {
-			j.breach(q.at, "camera %d's request %d got no_leader from a majority that had been connected for %s",
-				q.camera, q.id, settleTime)
+		settled := span{waited.to - settleTime, waited.to}
+		switch answer := q.answer; {
+		case answer.Outcome != record.Refused && replicas.reachable(waited):
+			j.breach(q.at, "no controller answered camera %d's request %d, though a majority was in reach", q.camera, q.id)
+		case answer.Reason == record.NoLeader && replicas.reachable(settled):
+			j.breach(q.at, "camera %d's request %d got no_leader from a majority that had been connected for %s", q.camera, q.id, settleTime)
+		case answer.Reason == record.NoMajority && replicas.whole(settled):
+			j.breach(q.at, "camera %d's request %d got no_majority from replicas that had all been connected for %s", q.camera, q.id, settleTime)
 		}
 	}
 }

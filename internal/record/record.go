@@ -84,8 +84,11 @@ const (
 	RefusedByAgent Outcome = "refused_by_agent"
 )
 
-// NoLeader is the Reason of a refusal by a replica that knows of no leader.
-const NoLeader = "no_leader"
+// The reasons for a refusal that the checker can show to be wrong.
+const (
+	NoLeader   = "no_leader"
+	NoMajority = "no_majority" // the replica is cut off from too many of the others
+)
 
 // Answer is the answer that the agent gave to whoever made a Request. If Granted, the Grant is recorded too.
 type Answer struct {
