@@ -25,12 +25,8 @@ func Run(records fs.FS) (Report, error) {
 	if err != nil {
 		return report, err
 	}
-	switch run.Scope {
-	case record.NoPromises:
+	if run.Scope == record.NoPromises {
 		return report, nil
-	case record.AllPromises, record.GrantsOnly:
-	default:
-		return report, fmt.Errorf("the run's scope %q is unknown", run.Scope)
 	}
 	report.ClockError = run.ClockError()
 	cluster, err := readCluster(run)
@@ -92,21 +88,20 @@ func (s *station) check(run *record.Run, cluster *cluster) error {
 		}
 	}
 	judges := judges{
-		controlled: run.Scope == record.AllPromises,
-		cameras:    newCameraJudge(s.verdicts),
-		ledger:     newLedgerJudge(s.verdicts, s.about.Max, clockError),
-		incidents:  newIncidentJudge(&s.verdicts.incident),
+		whole:     run.Scope != record.GrantsOnly,
+		cameras:   newCameraJudge(s.verdicts),
+		ledger:    newLedgerJudge(s.verdicts, s.about.Max, clockError),
+		replicas:  cluster.of(s.about, clockError),
+		incidents: newIncidentJudge(&s.verdicts.incident),
 	}
 	if err := run.Merge(logs, judges.visit); err != nil {
 		return err
 	}
 	s.grants = judges.cameras.applied
 	s.lacks = lacks(logs, run.Duration)
-	if judges.controlled {
-		judges.incidents.finish(cluster.of(s.about, clockError))
-		if s.lacks == "" && !cluster.knows(s.about.Replicas) {
-			s.lacks = "has no record of its nodes"
-		}
+	judges.incidents.finish(judges.replicas)
+	if s.lacks == "" && judges.whole && !cluster.knows(s.about.Replicas) {
+		s.lacks = "has no record of its nodes"
 	}
 	return nil
 }
@@ -127,28 +122,40 @@ func lacks(logs []*record.Log, duration time.Duration) string {
 
 // judges hands each of a station's records to whatever needs it.
 type judges struct {
-	controlled bool // not a peer
-	cameras    *cameraJudge
-	ledger     *ledgerJudge
-	incidents  *incidentJudge
+	whole     bool // the controllers' records are there too
+	cameras   *cameraJudge
+	ledger    *ledgerJudge
+	incidents *incidentJudge
+	replicas  *group
 }
 
 func (j *judges) visit(log *record.Log, r record.Record) error {
 	switch r := r.(type) {
 	case *record.Grant:
 		j.cameras.grant(r)
-		if j.controlled {
-			j.incidents.grant(r, j.ledger.received(r))
-		}
 	case *record.Packets:
 		j.cameras.packets(r)
 	case *record.Power:
 		j.cameras.power(r)
-		j.incidents.power(r)
+	}
+	if j.whole {
+		j.visitForControllers(log, r)
+	}
+	return nil
+}
+
+func (j *judges) visitForControllers(log *record.Log, r record.Record) {
+	switch r := r.(type) {
+	case *record.Grant:
+		j.incidents.grant(r, j.ledger.received(r))
 	case *record.Entry:
 		j.ledger.entry(log, r)
 	case *record.Takeover:
 		j.ledger.takeover(log, r)
+	case *record.Replicas:
+		j.replicas.move(r)
+	case *record.Power:
+		j.incidents.power(r)
 	case *record.Mute:
 		j.incidents.muted.set(r.Camera, r.At, r.Muted)
 	case *record.Freeze:
@@ -156,17 +163,12 @@ func (j *judges) visit(log *record.Log, r record.Record) error {
 	case *record.Path:
 		j.incidents.path(r)
 	case *record.Request:
-		if j.controlled {
-			j.incidents.request(r)
-		}
+		j.incidents.request(r)
 	case *record.Answer:
-		if j.controlled {
-			j.incidents.answer(r)
-		}
+		j.incidents.answer(r)
 	case *record.End:
 		if log.Source == record.FromCameras {
 			j.incidents.end(r.At)
 		}
 	}
-	return nil
 }

@@ -199,9 +199,15 @@ func TestIncident(t *testing.T) {
 			granted(s)
 			s.camera(&record.Answer{At: 5400 * ms, Camera: 1, ID: 1, Outcome: record.RefusedByAgent})
 		}, broken},
-		"unheard by a majority":    {nodes(unheard, dead), broken},
-		"unheard with no majority": {tell: nodes(unheard, dead, record.Node{At: 9100 * ms, Name: "n2", Running: true, CutFromCameras: true})},
-		"unheard while muted":      {tell: func(s *story) { unheard(s); s.camera(&record.Mute{At: 8000 * ms, Camera: 1, Muted: true}) }},
+		"unheard by a majority":           {nodes(unheard, dead), broken},
+		"unheard with no majority":        {tell: nodes(unheard, dead, record.Node{At: 9100 * ms, Name: "n2", Running: true, CutFromCameras: true})},
+		"unheard while the station moves": {tell: func(s *story) { unheard(s); s.move("n1 n2 n4", "n1 n2 n3") }},
+		"unheard by the station's new nodes": {func(s *story) {
+			nodes(unheard, dead, record.Node{At: time.Second, Name: "n3"}, record.Node{Name: "n4", Running: true})(s)
+			s.move("n1 n2 n4", "n1 n2 n4")
+		}, broken},
+		"unheard while a voter is replaced on its node": {func(s *story) { unheard(s); s.move("n1 n2 n3", "n1 n2") }, broken},
+		"unheard while muted":                           {tell: func(s *story) { unheard(s); s.camera(&record.Mute{At: 8000 * ms, Camera: 1, Muted: true}) }},
 		"unheard after a mute": {func(s *story) {
 			unheard(s)
 			s.camera(&record.Mute{At: 8000 * ms, Camera: 1, Muted: true}, &record.Mute{At: 8900 * ms, Camera: 1})
@@ -229,17 +235,17 @@ func TestIncident(t *testing.T) {
 	}.run(t)
 }
 
-func TestPeersAreJudgedOnWhatTheyPromise(t *testing.T) {
-	peer := func(scope record.Scope, kbps time.Duration) func(*story) {
+func TestARunIsJudgedWithinItsScope(t *testing.T) {
+	scoped := func(scope record.Scope, kbps time.Duration) func(*story) {
 		return func(s *story) {
 			s.scope, s.ledgers, s.nodes = scope, nil, nil
 			s.send(5011*ms, 5350*ms, kbps)
 		}
 	}
 	verdicts{
-		"leased, within its grant": {tell: peer(record.GrantsOnly, 4000)},
-		"leased, above its grant":  {peer(record.GrantsOnly, 5000), breaks(check.Rate)},
-		"not leased":               {tell: peer(record.NoPromises, 8000)},
+		"cameras alone, within their grants": {tell: scoped(record.GrantsOnly, 4000)},
+		"cameras alone, above their grants":  {scoped(record.GrantsOnly, 5000), breaks(check.Rate)},
+		"a peer":                             {tell: scoped(record.NoPromises, 8000)},
 	}.run(t)
 }
 

@@ -16,9 +16,8 @@ const (
 
 // cluster is what the driver did to the nodes.
 type cluster struct {
-	nodes      map[string]*node
-	placements map[uint32][]record.Replicas // by station
-	changes    []time.Duration              // of any node
+	nodes   map[string]*node
+	changes []time.Duration // of any node
 }
 
 type node struct {
@@ -29,13 +28,10 @@ type node struct {
 }
 
 func readCluster(run *record.Run) (*cluster, error) {
-	c := &cluster{nodes: map[string]*node{}, placements: map[uint32][]record.Replicas{}}
+	c := &cluster{nodes: map[string]*node{}}
 	return c, run.Merge(run.DriverLogs(), func(_ *record.Log, r record.Record) error {
-		switch r := r.(type) {
-		case *record.Node:
-			c.note(r)
-		case *record.Replicas:
-			c.placements[r.Station] = append(c.placements[r.Station], record.Replicas{At: r.At, Nodes: slices.Clone(r.Nodes)})
+		if state, ok := r.(*record.Node); ok {
+			c.note(state)
 		}
 		return nil
 	})
@@ -64,7 +60,7 @@ func (c *cluster) knows(names []string) bool {
 // group answers, for one station, when a majority of its replicas was connected.
 type group struct {
 	*cluster
-	placements []record.Replicas
+	placements []placement
 	clockError time.Duration
 	rejoined   map[diskLoss]time.Duration
 }
@@ -74,9 +70,26 @@ type diskLoss struct {
 	at   time.Duration
 }
 
+// placement is a station's replicas from a time on, sorted. There are none while the station is between nodes.
+type placement struct {
+	from  time.Duration
+	nodes []string
+}
+
 func (c *cluster) of(station record.Station, clockError time.Duration) *group {
-	first := []record.Replicas{{At: -forever, Nodes: station.Replicas}}
-	return &group{c, append(first, c.placements[station.ID]...), clockError, map[diskLoss]time.Duration{}}
+	first := placement{-forever, slices.Sorted(slices.Values(station.Replicas))}
+	return &group{c, []placement{first}, clockError, map[diskLoss]time.Duration{}}
+}
+
+func (g *group) move(r *record.Replicas) {
+	if slices.Equal(r.Placed, g.placements[len(g.placements)-1].nodes) {
+		return
+	}
+	next := placement{from: r.At}
+	if slices.Equal(r.Placed, r.Voters) {
+		next.nodes = slices.Clone(r.Placed)
+	}
+	g.placements = append(g.placements, next)
 }
 
 // reachable says whether one majority could reach each other and the cameras throughout.
@@ -106,10 +119,10 @@ func (g *group) count(when span, state func(*node) spans) (fit, all int) {
 // replicas is none if they changed meanwhile.
 func (g *group) replicas(when span) []string {
 	for _, placement := range slices.Backward(g.placements) {
-		if placement.At <= when.from {
-			return placement.Nodes
+		if placement.from <= when.from {
+			return placement.nodes
 		}
-		if placement.At <= when.to {
+		if placement.from <= when.to {
 			break
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -93,6 +94,10 @@ func (s *story) deliver(entry *record.Entry) *record.Grant {
 		s.camera(grant)
 	}
 	return grant
+}
+
+func (s *story) move(placed, voters string) {
+	s.ledgers[s.leader] = append(s.ledgers[s.leader], &record.Replicas{At: 6000 * ms, Placed: strings.Fields(placed), Voters: strings.Fields(voters)})
 }
 
 // send has camera 1 send full packets evenly at a rate.

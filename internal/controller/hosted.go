@@ -5,8 +5,6 @@ import (
 
 	"example.com/tidegate/internal/directory"
 	"example.com/tidegate/internal/lease"
-	"example.com/tidegate/internal/ledger"
-	"example.com/tidegate/internal/ledgerlog"
 	"example.com/tidegate/internal/replica"
 	"example.com/tidegate/internal/station"
 	"example.com/tidegate/internal/wire"
@@ -84,22 +82,4 @@ func (c *Core) TakeIncidents() map[uint32][]string {
 	taken := c.stations.incidents
 	c.stations.incidents = map[uint32][]string{}
 	return taken
-}
-
-// recorder opens a station's ledger log when the node first leads it.
-type recorder struct {
-	core    *Core
-	station uint32
-	*ledgerlog.Log
-}
-
-func (r *recorder) TookOver(now time.Duration, l *ledger.Ledger) {
-	if r.Log == nil {
-		writer, err := r.core.config.Ledger(r.station)
-		if err != nil { // a nil writer records nothing, and the checker then misses these grants
-			r.core.log.Error("cannot record the ledger", "station", r.station, "error", err)
-		}
-		r.Log = ledgerlog.New(writer, r.core.clock.driver)
-	}
-	r.Log.TookOver(now, l)
 }

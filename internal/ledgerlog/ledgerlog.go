@@ -2,6 +2,7 @@
 package ledgerlog
 
 import (
+	"slices"
 	"time"
 
 	"example.com/tidegate/internal/lease"
@@ -14,6 +15,7 @@ type Log struct {
 	writer   *record.Writer
 	trueTime func(local time.Duration) time.Duration
 	entry    record.Entry
+	replicas record.Replicas // as last recorded in this leadership
 }
 
 // New returns a Log that converts the node's clock, which a simulation may bend, with trueTime.
@@ -43,6 +45,7 @@ func (g *Log) TookOver(now time.Duration, l *ledger.Ledger) {
 		}
 	}
 	g.writer.Write(&takeover)
+	g.replicas = record.Replicas{}
 }
 
 // Committed implements station.Recorder.
@@ -54,6 +57,14 @@ func (g *Log) Committed(stamped time.Duration, l *ledger.Ledger) {
 	}
 	g.writer.Write(&g.entry)
 	_ = g.writer.Flush() // Close reports it
+}
+
+// Replicas records where the station is, if that has changed. The next Committed flushes it.
+func (g *Log) Replicas(now time.Duration, placed, voters []string) {
+	if !slices.Equal(placed, g.replicas.Placed) || !slices.Equal(voters, g.replicas.Voters) {
+		g.replicas = record.Replicas{At: g.trueTime(now), Placed: placed, Voters: voters}
+		g.writer.Write(&g.replicas)
+	}
 }
 
 func shares(into []record.Share, l *ledger.Ledger) []record.Share {

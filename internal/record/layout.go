@@ -174,10 +174,11 @@ func (r *Node) code(c *codec) {
 
 func (r *Replicas) code(c *codec) {
 	c.at(&r.At)
-	number(c, &r.Station, 0)
-	length(c, &r.Nodes)
-	for i := range r.Nodes {
-		text(c, &r.Nodes[i])
+	for _, names := range []*[]string{&r.Placed, &r.Voters} {
+		length(c, names)
+		for i := range *names {
+			text(c, &(*names)[i])
+		}
 	}
 }
 

@@ -182,11 +182,11 @@ type Node struct {
 	LostDisk bool `json:"lost_disk"`
 }
 
-// Replicas changes a station's replicas from those in the Manifest.
+// Replicas is a leader's word on where its station is, once that may differ from the Manifest. Both lists are sorted.
 type Replicas struct {
-	At      time.Duration `json:"at_ns"`
-	Station uint32        `json:"station"`
-	Nodes   []string      `json:"nodes"` // none while a change is under way
+	At     time.Duration `json:"at_ns"`
+	Placed []string      `json:"placed"` // the nodes that should host it
+	Voters []string      `json:"voters"` // those that do
 }
 
 // End closes a log. Only a killed node's ledger logs lack it.

@@ -39,7 +39,7 @@ func samples(origin time.Duration) []Record {
 		&Entry{Stamp: origin + 9, Seq: seq, Clock: time.Hour, Estimate: 5, Committed: 6, Max: 7, Lives: lives, Shares: shares},
 		&Entry{Stamp: origin + 10, Shares: shares[1:]},
 		&Node{At: origin + 11, Name: "n1", Running: true, CutFromCameras: true, SyncDelay: ms, LostDisk: true},
-		&Replicas{At: origin + 12, Station: 3, Nodes: []string{"n1", "n4"}},
+		&Replicas{At: origin + 12, Placed: []string{"n1", "n4"}, Voters: []string{"n1"}},
 	}
 }
 

@@ -26,8 +26,8 @@ type Scope string
 // The scopes of a policy.
 const (
 	AllPromises Scope = "all"
-	GrantsOnly  Scope = "grants" // a peer whose cameras record grants: rate and sequence
-	NoPromises  Scope = "none"   // a peer without grants, which needs no logs
+	GrantsOnly  Scope = "grants" // cameras of a cluster that records nothing: rate and sequence
+	NoPromises  Scope = "none"   // a peer, which needs no logs
 )
 
 // Manifest describes a run.
@@ -71,7 +71,7 @@ func (m Machine) WriteClock(clock Clock) error {
 	return writeJSON(m.Store, path.Join(m.Name, clockFile), clock)
 }
 
-// Nodes starts the driver's log, of Node and Replicas records.
+// Nodes starts the driver's log, of Node records.
 func (m Machine) Nodes() (*Writer, error) { return m.create(nodesFile) }
 
 // Cameras starts a station's camera log, of Power, Mute, Freeze, Grant, Brake, Request and Answer records.
@@ -84,7 +84,7 @@ func (m Machine) Link(station uint32) (*Writer, error) {
 	return m.create(path.Join(stationFolder(station), linkFile))
 }
 
-// Ledger starts a further log of Takeover and Entry records, for a node that leads a station. It need not be closed.
+// Ledger starts a further log of Takeover, Entry and Replicas records, for a station's leader. It needs no Close.
 func (m Machine) Ledger(station uint32, node string) (*Writer, error) {
 	for start := 1; ; start++ {
 		writer, err := m.create(path.Join(stationFolder(station), fmt.Sprintf("ledger-%s-%d.log", node, start)))

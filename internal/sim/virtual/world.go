@@ -44,9 +44,8 @@ type World struct {
 	Plan    *plan.Plan
 	Network *vnet.Network // its clock is ahead by Origin
 	Fleet   *plan.Fleet
-	// NodeLog is the driver's record of nodes, where a test that moves stations writes record.Replicas.
-	NodeLog *record.Writer
 
+	nodeLog       *record.Writer
 	machine       record.Machine
 	star          *vnet.Star // nil if all is on Network
 	nodes         *nodes
@@ -63,13 +62,13 @@ func New(s *scenario.Scenario, options Options) (*World, error) {
 		return nil, err
 	}
 	w := &World{Plan: p, Network: vnet.New(Origin - headStart), machine: record.Machine{Store: options.Records, Name: "virtual"}}
-	w.NodeLog, err = w.machine.Nodes()
+	w.nodeLog, err = w.machine.Nodes()
 	err = errors.Join(err, record.WriteManifest(options.Records, p.Manifest()), w.machine.WriteClock(record.Clock{Origin: Origin}))
 	if err != nil {
 		return nil, err
 	}
 	w.nodes = newNodes(w, options.Log)
-	w.Fleet = plan.NewFleet(p, w.nodes, w.NodeLog)
+	w.Fleet = plan.NewFleet(p, w.nodes, w.nodeLog)
 	w.nodes.startAll()
 	w.Fleet.Schedule(Origin, func(event int) {
 		for _, node := range w.Pick(s.Events[event].Node) {
@@ -165,7 +164,7 @@ func (w *World) RunUntil(end time.Duration) {
 // Close ends the records, which check.Run can then read, and returns the stations' tallies.
 func (w *World) Close() ([]score.StationRun, error) {
 	stations := make([]score.StationRun, len(w.hosts))
-	err := errors.Join(w.nodes.close(), w.NodeLog.Close(w.Network.Now()))
+	err := errors.Join(w.nodes.close(), w.nodeLog.Close(w.Network.Now()))
 	for i := range stations {
 		var hostErr, linkErr error
 		stations[i].Host, hostErr = w.hosts[i].Close()
