@@ -114,6 +114,16 @@ func (f *Fleet) Leaders() Leaders {
 	return leaders
 }
 
+// Connected lists the nodes that are running and not cut off from their peers.
+func (f *Fleet) Connected() (nodes []int) {
+	for i := range f.nodes {
+		if f.nodes[i].running() && f.nodes[i].peers.out == 0 {
+			nodes = append(nodes, i)
+		}
+	}
+	return nodes
+}
+
 // Schedule arranges for the scenario's node events. When one is due, fire is called with its number, and should
 // pick its nodes and Strike them. Origin is when the run starts; events that are past are left out.
 func (f *Fleet) Schedule(origin time.Duration, fire func(event int)) {

@@ -45,6 +45,13 @@ func (g *game) killWith(node int, downFor time.Duration, harm damage) {
 	g.Fleet.LostDisk(node)
 }
 
+// shuffledReplicas lists the nodes that a station started on.
+func (g *game) shuffledReplicas(station int) []int {
+	nodes := slices.Clone(g.Plan.Stations[station].Replicas)
+	g.dice.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
+}
+
 func (t *Trial) takeDisk() bool {
 	if t.spareDisks == 0 {
 		return false
@@ -79,8 +86,7 @@ func falseMajority(t *Trial, f *fault) bool {
 	f.detail = fmt.Sprintf("%s, cut from %s for %s, then a disk %s", t.scenario.Stations[station].Name, side, apart, harm.name)
 	f.strike = func(g *game, struck func()) {
 		struck()
-		nodes := slices.Clone(g.Plan.Stations[station].Replicas)
-		g.dice.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+		nodes := g.shuffledReplicas(station)
 		half := len(nodes) / 2
 		for _, node := range nodes[:half] {
 			g.Fleet.Partition(node, side, false, apart)

@@ -45,6 +45,8 @@ var faultKinds = []faultKind{
 	{"kill_relay", killRelay},
 	{"attack", attack},
 	{"inventory", changeInventory},
+	{"membership", changeMembers},
+	{"recover", loseMajority},
 }
 
 // Kinds names the kinds of fault, in alphabetical order.

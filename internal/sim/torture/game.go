@@ -44,6 +44,7 @@ type game struct {
 	attacker  *attacker
 	disks     map[time.Duration][]*store.Memory // copies of every node's, by when they were taken
 	confirmed []edit
+	drained   []uint32
 }
 
 func (g *game) fail(format string, args ...any) {
@@ -70,7 +71,7 @@ func (g *game) play(t *Trial, records record.Store, log slog.Handler) (err error
 			err = fmt.Errorf("crash: %v\n%s", crash, debug.Stack())
 		}
 	}()
-	options := virtual.Options{Policy: plan.Tidegate, Records: records}
+	options := virtual.Options{Policy: plan.Tidegate, Records: records, Spares: t.spares}
 	if log != nil {
 		options.Log = slog.New(timedHandler{log, g})
 	}
@@ -94,7 +95,10 @@ func (g *game) play(t *Trial, records record.Store, log slog.Handler) (err error
 		}
 	}
 	g.RunUntil(lastKillAt - 1)
-	g.demandConfirmedChanges()
+	if !t.majorityLost { // which may take confirmed changes with it
+		g.demandConfirmedChanges()
+		g.demandDrained()
+	}
 	g.RunUntil(g.Plan.End())
 	_, err = g.Close()
 	return err

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/tidegate/internal/controller"
 	"example.com/tidegate/internal/directory"
 	"example.com/tidegate/internal/sim/plan"
 	"example.com/tidegate/internal/sim/scenario"
@@ -36,28 +35,22 @@ func changeInventory(t *Trial, f *fault) bool {
 		// Once removed it is owed no answers, which is how the checker treats a muted camera.
 		t.add(scenario.Event{At: f.at, Do: scenario.Mute, For: 2 * trialEnd, Stations: []int{e.station}, Group: leaver})
 	}
-	choice, patience := t.drawNode(f, false), f.lasts
-	f.detail = fmt.Sprintf("%+v, through %s", e, f.detail)
+	choice := t.drawNode(f, false)
+	f.lasts, f.detail = time.Second, fmt.Sprintf("%+v, through %s", e, f.detail)
 	f.strike = func(g *game, struck func()) {
-		g.Call(g.Pick(choice)[0], func(now time.Duration, core *controller.Core) {
-			if change, ok := e.plan(core.Directory()); ok {
-				struck()
-				core.Submit(now, change, patience, func(outcome directory.Outcome) {
-					if outcome == directory.Applied {
-						g.confirmed = append(g.confirmed, e)
-					}
-				})
-			}
+		g.submit(choice, e.draft, func() {
+			struck()
+			g.confirmed = append(g.confirmed, e)
 		})
 	}
 	return true
 }
 
-// plan fails where an operator would be refused: on a node that lacks the cameras, or if the floors would not fit.
-func (e edit) plan(state *directory.State) (directory.Change, bool) {
+// draft fails on a node that lacks the cameras, or if the floors would not fit.
+func (e edit) draft(state *directory.State) (*directory.Change, error) {
 	wish, err := state.Export()
-	if err != nil || len(wish.Stations) <= e.station {
-		return directory.Change{}, false
+	if err != nil {
+		return nil, err
 	}
 	row := &wish.Stations[e.station]
 	row.MaxMbps = &e.maxMbps
@@ -66,7 +59,7 @@ func (e edit) plan(state *directory.State) (directory.Change, bool) {
 	})
 	wish.Cameras = append(wish.Cameras, directory.CameraRow{Station: row.Name, Name: e.adds})
 	planned, err := state.Plan(wish, true)
-	return planned.Change, err == nil
+	return &planned.Change, err
 }
 
 // demandConfirmedChanges looks for each confirmed change in the ledger of every replica of its station.
@@ -75,7 +68,7 @@ func (g *game) demandConfirmedChanges() {
 		replicas := 0
 		for node, about := range g.Plan.Nodes {
 			core := g.Core(node)
-			if core == nil || core.Station(plan.ID(e.station)) == nil {
+			if core == nil || core.Station(plan.ID(e.station)) == nil || !core.Directory().Station(plan.ID(e.station)).Hosted(plan.ID(node)) {
 				continue
 			}
 			replicas++

@@ -32,9 +32,11 @@ type Trial struct {
 	dice     dice
 
 	// spareDisks is how many more disks may be lost. Losing a majority's is outside the promises, unless recovered.
-	spareDisks int
-	diskCopies []time.Duration // when old disks are taken
-	attacked   bool
+	spareDisks   int
+	diskCopies   []time.Duration // when old disks are taken
+	spares       int             // nodes that run but are not yet in the cluster
+	majorityLost bool
+	attacked     bool
 }
 
 // Draw chooses a cluster, its load and its faults.
