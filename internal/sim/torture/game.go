@@ -43,6 +43,7 @@ type game struct {
 	dice      dice
 	attacker  *attacker
 	disks     map[time.Duration][]*store.Memory // copies of every node's, by when they were taken
+	edits     []edit                            // all that were tried
 	confirmed []edit
 	drained   []uint32
 }
@@ -57,7 +58,7 @@ func (t *Trial) Play(records record.Store, log slog.Handler) Result {
 	err := g.play(t, records, log)
 	if err == nil {
 		g.result.Report, err = check.Run(records)
-		err = errors.Join(err, g.demandLeases(records))
+		err = errors.Join(err, g.demandHealing(records))
 	}
 	if err != nil {
 		g.fail("%v", err)

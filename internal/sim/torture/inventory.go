@@ -38,6 +38,7 @@ func changeInventory(t *Trial, f *fault) bool {
 	choice := t.drawNode(f, false)
 	f.lasts, f.detail = time.Second, fmt.Sprintf("%+v, through %s", e, f.detail)
 	f.strike = func(g *game, struck func()) {
+		g.edits = append(g.edits, e)
 		g.submit(choice, e.draft, func() {
 			struck()
 			g.confirmed = append(g.confirmed, e)

@@ -30,12 +30,11 @@ func changeMembers(t *Trial, f *fault) bool {
 	choice := t.drawNode(f, false)
 	f.lasts, f.detail = moveTime, fmt.Sprintf("add the spare %t, drain node %d, through %s", adds, leaving, f.detail)
 	f.strike = func(g *game, struck func()) {
-		g.submit(choice, func(state *directory.State) (change *directory.Change, err error) {
+		g.submit(choice, func(state *directory.State) (*directory.Change, error) {
 			if !adds {
 				return state.DrainNode(leaving, true)
 			}
-			change, _, err = state.AddNode(g.Plan.DirectoryNode(founders), leaving)
-			return change, err
+			return state.AddNode(g.Plan.DirectoryNode(founders), leaving)
 		}, func() {
 			struck()
 			g.drained = append(g.drained, leaving)
@@ -75,7 +74,9 @@ func (g *game) demandDrained() {
 // loseMajority wipes most of a station's replicas. The operator orders a recovery soon after they are back, whatever
 // else is going on, and again once all has healed.
 func loseMajority(t *Trial, f *fault) bool {
-	if t.majorityLost {
+	// With other lost disks it may take all of a station's, but some node must keep the inventory, or it takes a backup.
+	nodes := t.scenario.Controllers
+	if t.majorityLost || t.spareDisks < nodes.Replicas/2 && (nodes.OnSite || nodes.Nodes == nodes.Replicas) {
 		return false
 	}
 	d := t.dice
