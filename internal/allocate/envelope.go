@@ -44,12 +44,9 @@ func (r rank) gain() float64 {
 // step is one straight piece of an envelope. It starts where the one before it ends, the first at the floor.
 type step struct {
 	end   uint16 // a lease.Rate
-	foot  uint16 // up to this rate the curve gains far less than the step; 0 if it is never so
 	worth rank   // without stickiness
 	rank  rank
 }
-
-const footShare = 0.5
 
 // maxSteps allows for Min splitting one cell of the grid.
 const maxSteps = curve.Points
@@ -61,12 +58,11 @@ func appendEnvelope(steps []step, bid Bid, from, to lease.Rate, base rank) []ste
 	}
 	type corner struct {
 		rate     lease.Rate
-		point    int // of the curve: the last that is not beyond the corner before it
 		accuracy float32
 		slope    float32 // from the corner before it
 	}
 	var hull [curve.Points]corner
-	hull[0] = corner{rate: from, accuracy: float32(bid.Curve.At(from)), slope: math.MaxFloat32}
+	hull[0] = corner{from, float32(bid.Curve.At(from)), math.MaxFloat32}
 	last := 0
 	for i := 1; hull[last].rate < to; i++ {
 		next := corner{rate: bid.Curve.Rates[i], accuracy: bid.Curve.Accuracy[i]}
@@ -76,7 +72,6 @@ func appendEnvelope(steps []step, bid Bid, from, to lease.Rate, base rank) []ste
 		if next.rate > to {
 			next = corner{rate: to, accuracy: float32(bid.Curve.At(to))}
 		}
-		next.point = i
 		for ; ; last-- {
 			next.slope = (next.accuracy - hull[last].accuracy) / float32(next.rate-hull[last].rate)
 			if last == 0 || next.slope <= hull[last].slope {
@@ -87,15 +82,8 @@ func appendEnvelope(steps []step, bid Bid, from, to lease.Rate, base rank) []ste
 		hull[last] = next
 	}
 	perMbps := float32(bid.Weight) * 1000
-	for k, c := range hull[1 : last+1] {
-		s, start := step{end: uint16(c.rate), worth: base + rankOf(c.slope*perMbps)}, hull[k]
-		for i := c.point - 1; bid.Curve.Rates[i] > start.rate; i-- {
-			if rate := bid.Curve.Rates[i]; bid.Curve.Accuracy[i]-start.accuracy < footShare*c.slope*float32(rate-start.rate) {
-				s.foot = uint16(rate)
-				break
-			}
-		}
-		steps = append(steps, s)
+	for _, c := range hull[1 : last+1] {
+		steps = append(steps, step{end: uint16(c.rate), worth: base + rankOf(c.slope*perMbps)})
 	}
 	return steps
 }

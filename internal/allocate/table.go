@@ -102,7 +102,6 @@ func (t *Table) Fill(levels lease.Ladder, out []lease.Ladder) (price float64) {
 		}
 		out[slot] = c.ladder
 	}
-	t.salvage(levels[0], cuts[0].rank, out)
 	return cuts[0].rank.gain()
 }
 
