@@ -1,6 +1,9 @@
 // Charts, for the dashboard and for the simulator's reports.
 "use strict";
 
+/** A live chart spans at least this long, so that its first few points do not fill it. */
+const LEAST_SPAN_S = 30;
+
 /**
  * @typedef {object} Line
  * @property {string} label
@@ -118,7 +121,7 @@ function drawChart(parent, plan, data) {
     height: plan.height,
     cursor: { y: false, sync: { key: plan.x }, drag: { setScale: plan.x === "seconds" } },
     scales: {
-      x: { time: plan.x === "clock" },
+      x: plan.x === "clock" ? { range: (_, first, last) => [Math.min(first, last - LEAST_SPAN_S), last] } : { time: false },
       y: { range: (_, low, high) => [Math.min(low ?? 0, 0), Math.max((high ?? 0) * 1.12, plan.reach ?? 1)] },
     },
     axes: [{ ...axis, size: 28, space: 80, values: (_, ticks) => ticks.map((x) => xLabel(plan.x, x)) }, { ...axis, size: 46 }],
