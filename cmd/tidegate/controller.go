@@ -24,6 +24,7 @@ type controllerCommand struct {
 }
 
 func (c *controllerCommand) Run(ctx context.Context) error {
+	node.TuneRuntime()
 	settings, err := config.LoadController(c.Config)
 	if err != nil {
 		return err
