@@ -112,10 +112,11 @@ func (m scrape) replica(report stationReport) {
 	m.counter("station_incident_requests_total", "Cameras' incident requests that this replica heard.", report.counts.Requests)
 	m.counter("station_incident_refusals_total", "Cameras' incident requests that this replica refused.", report.counts.Refusals)
 	m.counter("station_datagrams_rejected_total", "Datagrams that were forged or from no known camera.", report.counts.Rejected)
-	// A follower's view of the cameras and the link may lag, so it speaks only when there is no leader.
-	if report.Leading || report.Status.Leader == "" {
-		m.alarms("station_alarm", report.Status.Alarms)
+	alarms := report.Status.Alarms
+	if !report.Leading && report.Status.Leader != "" { // the leader speaks for the cameras and the link
+		alarms = slices.DeleteFunc(alarms, func(alarm Alarm) bool { return alarm.Code != "replica_broken" })
 	}
+	m.alarms("station_alarm", alarms)
 }
 
 func (m scrape) link(s StationStatus, cameras int) {
