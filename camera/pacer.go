@@ -32,13 +32,14 @@ type Pacer[T any] struct {
 
 	schedule Schedule
 	deadline time.Duration
+	planned  time.Duration
 	broken   bool // a frame was discarded, so only a key frame is worth sending
 	steering steering
 }
 
 // NewPacer returns a pacer at the floor. A frame is worthless unless it reaches the far end within deadline.
 func NewPacer[T any](now, deadline time.Duration) *Pacer[T] {
-	p := &Pacer[T]{deadline: deadline, stepEnds: now, steering: steering{demand: Ceiling, gain: 1, planned: now}}
+	p := &Pacer[T]{deadline: deadline, stepEnds: now, planned: now, steering: newSteering(deadline)}
 	// The camera may have sent a packet just before it restarted.
 	p.clear = p.schedule.paidBy(now, MaxPacket)
 	return p
@@ -48,7 +49,9 @@ func NewPacer[T any](now, deadline time.Duration) *Pacer[T] {
 func (p *Pacer[T]) Follow(now time.Duration, schedule Schedule) {
 	owed := p.schedule.bytesBetween(now, p.clear)
 	p.schedule, p.stepEnds = schedule, now
-	p.clear = p.schedule.paidBy(now, owed)
+	if p.clear > now || len(p.frames) > 0 { // or else clear tells how long the pacer has been idle
+		p.clear = p.schedule.paidBy(now, owed)
+	}
 }
 
 // Allowed returns the rate that may be sent now, 0 while paused, and when it next changes.

@@ -125,3 +125,40 @@ func TestAPausedCameraResumesWithAKeyFrame(t *testing.T) {
 		t.Error("a frame that cannot be decoded was queued")
 	}
 }
+
+// encode runs an encoder that makes a share of its target, a lag late, and returns how much of the allowed rate was
+// sent over the last 10 of 30 seconds, and the highest target as a share of the allowed rate.
+func encode(yield float64, lag int, allowed func(second int) Rate) (used, highest float64) {
+	const fps = 15
+	pacer := NewPacer[struct{}](0, testDeadline)
+	targets := make([]Rate, lag)
+	var sent, offered float64
+	for frame := range 30 * fps {
+		now, rate := time.Duration(frame)*time.Second/fps, allowed(frame/fps)
+		bytes := drain(pacer, now, 0)
+		if frame >= 20*fps {
+			sent, offered = sent+float64(bytes), offered+float64(rate)*125/fps
+		}
+		pacer.Follow(now, Constant(rate))
+		plan := pacer.Plan(now)
+		targets, highest = append(targets, plan.Target), max(highest, float64(plan.Target)/float64(rate))
+		size, key := yield*float64(max(targets[frame], Floor))*125/fps*30/33, plan.Key || frame%30 == 0
+		if key {
+			size *= 4
+		}
+		pacer.Push(now, Frame[struct{}]{Captured: now, Left: int(size), Key: key})
+	}
+	return sent / offered, highest
+}
+
+func TestAnEncoderThatUndershootsByAQuarterStillFillsItsGrant(t *testing.T) {
+	if used, _ := encode(0.75, 0, func(int) Rate { return 2000 }); used < 0.94 {
+		t.Errorf("%.0f%% of the grant was used", 100*used)
+	}
+}
+
+func TestALaggingEncoderIsNotTakenForAWeakOne(t *testing.T) {
+	if _, highest := encode(0.99, 10, func(second int) Rate { return Rate(1000 + 1000*(second/10)) }); highest > 1.01 {
+		t.Errorf("the target reached %.2f of the grant", highest)
+	}
+}

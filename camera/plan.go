@@ -29,27 +29,35 @@ func (p *Pacer[T]) Plan(now time.Duration) Plan {
 		p.broken = true
 		return Plan{Discarded: discarded}
 	}
-	perByte := 1 / bytesPerNano(rate)
-	done, doomed := max(p.clear, now), len(p.frames)
-	for i := range p.frames {
-		done += time.Duration(float64(p.frames[i].Left) * perByte)
-		lastPacket := time.Duration(float64((p.frames[i].Left-1)%MaxPacket+1) * perByte)
-		if done-lastPacket+transit <= p.frames[i].Captured+p.deadline {
-			doomed = len(p.frames)
-		} else {
-			doomed = min(doomed, i)
-		}
-	}
-	if len(p.frames) == 0 {
-		done = p.clear
-	}
-	p.steer(now, done, rate)
+	frameGap := min(now-p.planned, p.deadline)
+	p.planned = now
 	var plan Plan
-	if done+transit > now+p.deadline {
+	emptyAt, doomed := p.forecast(now, rate)
+	if emptyAt+frameGap+transit > now+p.deadline {
 		plan.Discarded = p.discardFrom(doomed)
+		emptyAt, _ = p.forecast(now, rate)
 	}
+	p.steering.adjust(rate, frameGap, emptyAt-now)
 	plan.Target, plan.Key = p.Target(now), p.broken
 	return plan
+}
+
+// forecast returns when the queue will be or became empty, and from which frame on all in it will be late.
+func (p *Pacer[T]) forecast(now time.Duration, rate Rate) (emptyAt time.Duration, doomed int) {
+	if len(p.frames) == 0 {
+		return p.clear, 0
+	}
+	perByte := 1 / bytesPerNano(rate)
+	emptyAt = max(p.clear, now)
+	for i := range p.frames {
+		frame := &p.frames[i]
+		lastPacket := (frame.Left-1)%MaxPacket + 1 // it leaves before it is paid for
+		if emptyAt+time.Duration(float64(frame.Left-lastPacket)*perByte)+transit <= frame.Captured+p.deadline {
+			doomed = i + 1
+		}
+		emptyAt += time.Duration(float64(frame.Left) * perByte)
+	}
+	return emptyAt, doomed
 }
 
 // Abandon is for when the far end asks for a key frame. Nothing queued could be decoded, and it would only delay

@@ -3,21 +3,49 @@ package camera
 import "time"
 
 const (
+	// keyFrameTime is how long a large key frame takes to send at the rate that it was encoded for. Under a deadline
+	// too short for that, the target leaves headroom, down to leastShare of the allowed rate.
+	keyFrameTime = 280 * time.Millisecond
+	leastShare   = 0.5
+	// A backlog beyond easyBacklog lowers the target, enough to work off the excess in drainTime.
+	easyBacklog = 200 * time.Millisecond
+	drainTime   = 2 * time.Second
+
 	// Real encoders make as little as three quarters of their target, so the target may exceed the allowed rate.
-	mostGain = 1.5
-	// idleShare is how much of the time the pacer may have nothing to send before the target is raised.
+	// The gain starts from leastGain and has no effect below 1: a lull, or an encoder that is only slow, winds up
+	// nothing.
+	leastGain = 0.7
+	mostGain  = 1.5
+	// idleShare is how much of the time the pacer may have nothing to send before the gain rises.
 	idleShare = 0.03
-	// gainTime is the idle time that would raise the gain by 1.
+	// gainTime is the further idle time that would raise the gain by 1.
 	gainTime = 3 * time.Second
-	// backlogShare is the share of the deadline beyond which a backlog lowers the gain.
-	backlogShare = 0.6
 )
 
-// steering finds the target at which the encoder makes what the pacer may send.
+// steering finds the target at which the encoder makes what the pacer can send in time.
 type steering struct {
-	demand  Rate
-	gain    float64
-	planned time.Duration
+	demand   Rate
+	headroom float64 // the share of the allowed rate to aim for, with no backlog
+	share    float64 // and with the present one
+	gain     float64
+}
+
+func newSteering(deadline time.Duration) steering {
+	headroom := min(max(float64(deadline-transit)/float64(keyFrameTime), leastShare), 1)
+	return steering{demand: Ceiling, headroom: headroom, share: headroom, gain: leastGain}
+}
+
+// aim is the rate that the encoder should really make.
+func (s *steering) aim(allowed Rate) float64 { return min(float64(allowed)*s.share, float64(s.demand)) }
+
+// adjust takes the time since it was last called, and the backlog, which is negative for a pacer that has been idle.
+func (s *steering) adjust(allowed Rate, passed, backlog time.Duration) {
+	idle := min(max(-backlog, 0), passed).Seconds()
+	expectedIdle := passed.Seconds() * (1 + idleShare - s.aim(allowed)/float64(allowed))
+	excess := float64(max(backlog-easyBacklog, 0)) / float64(drainTime)
+	s.gain += (idle - expectedIdle - excess*passed.Seconds()) / gainTime.Seconds()
+	s.gain = min(max(s.gain, leastGain), mostGain)
+	s.share = s.headroom * max(1-excess, leastShare)
 }
 
 // SetDemand says the most that the scene can use, so that a quiet scene is not taken for a weak encoder.
@@ -26,19 +54,5 @@ func (p *Pacer[T]) SetDemand(demand Rate) { p.steering.demand = max(demand, Floo
 // Target is the bitrate for the encoder, or 0 while the camera is paused.
 func (p *Pacer[T]) Target(now time.Duration) Rate {
 	allowed, _ := p.schedule.At(now)
-	return Rate(float64(min(allowed, p.steering.demand)) * p.steering.gain)
-}
-
-// steer adjusts the gain, given when the queue will be, or was, empty.
-func (p *Pacer[T]) steer(now, emptyAt time.Duration, allowed Rate) {
-	s := &p.steering
-	passed := min(now-s.planned, p.deadline).Seconds()
-	s.planned = now
-	idle := min(max(now-emptyAt, 0).Seconds(), passed)
-	if allowed > s.demand {
-		idle -= passed * (1 - float64(s.demand)/float64(allowed))
-	}
-	excess := max((emptyAt-now).Seconds()/p.deadline.Seconds()-backlogShare, 0)
-	s.gain += (idle-idleShare*passed)/gainTime.Seconds() - excess*passed
-	s.gain = min(max(s.gain, 1), mostGain)
+	return Rate(p.steering.aim(allowed) * max(p.steering.gain, 1))
 }

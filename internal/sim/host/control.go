@@ -41,7 +41,7 @@ func (c *hosted) startAgent() {
 		Key:         h.config.Secret.CameraKey(uint32(h.config.Station.Index+1), c.id(), 0),
 		Controllers: h.config.Controllers,
 		Relay:       h.config.Relay,
-		Boot:        h.random.Uint64(),
+		Boot:        h.random.Uint64() + uint64(h.config.Start), // another run on one cluster is another boot
 		Send:        c.send,
 		OnGrant:     c.noteGrant,
 		OnAnswer:    c.noteAnswer,
