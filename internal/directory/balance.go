@@ -236,6 +236,6 @@ func (b *balancer) mendMembers() *Cluster {
 	if to == 0 || !report.keepUp(slices.DeleteFunc(joined, func(node uint32) bool { return !b.census.Alive[node] })) {
 		return nil
 	}
-	cluster.Members = append(staying, to)
+	cluster.Members = slices.Concat(staying, []uint32{to})
 	return &cluster
 }

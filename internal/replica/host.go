@@ -144,20 +144,20 @@ func (h *Host) observe(now time.Duration) {
 // catchUp does what calls from outside have left to do, including those that it causes itself.
 func (h *Host) catchUp() {
 	for len(h.changed)+len(h.touched) > 0 {
-		for i := 0; i < len(h.changed); i++ {
-			h.adopt(h.changed[i])
+		if len(h.changed) > 0 {
+			id := h.changed[0]
+			h.changed = h.changed[1:]
+			h.adopt(id)
+			continue
 		}
-		h.changed = h.changed[:0]
-		for i := 0; i < len(h.touched); i++ {
-			if g := h.touched[i]; !g.closed {
-				g.touched = false
-				g.drain()
-				if g.claims {
-					g.sendClaim()
-				}
-			}
+		g := h.touched[len(h.touched)-1]
+		h.touched, g.touched = h.touched[:len(h.touched)-1], false
+		if g.closed {
+			continue
 		}
-		h.touched = h.touched[:0]
+		if g.drain(); g.claims {
+			g.sendClaim()
+		}
 	}
 	if h.peersStale {
 		h.peersStale = false

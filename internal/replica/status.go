@@ -88,30 +88,40 @@ func (g *group) waiting() (why string, needsRecovery bool) {
 	case g.doubt != nil && g.doubt.recovery != 0:
 		return "recovering: waiting for all earlier leases to expire", false
 	}
-	reached, voters := g.withinReach(), g.best().Voters
-	some, late := outlineOf(reached), g.leaderless() >= fence
-	absent := g.absent(reached, voters)
+	if len(g.best().Voters) == 0 {
+		return g.waitingToFound()
+	}
+	return g.waitingForLeader()
+}
+
+// waitingToFound explains a replica that knows of no log.
+func (g *group) waitingToFound() (why string, needsRecovery bool) {
+	reached, late := g.withinReach(), g.leaderless() >= fence
+	switch absent := g.absent(reached, nil); {
+	case len(absent) > 0:
+		return "this replica is empty: waiting to hear from " + g.host.names(absent), late
+	case outlineOf(reached).outrun() || g.placement.Existing && late:
+		return "every replica is empty, but the group has run before" + orRecover, true
+	}
+	return "founding the group", false
+}
+
+func (g *group) waitingForLeader() (why string, needsRecovery bool) {
+	h, reached, voters := g.host, g.withinReach(), g.best().Voters
+	some, late, absent := outlineOf(reached), g.leaderless() >= fence, g.absent(reached, voters)
 	switch {
-	case some.outrun() && (late || len(voters) == 0) && len(absent) > 0:
+	case some.outrun() && late && len(absent) > 0:
 		return outrunText(some.witnessed, some.last) + ", so a disk is old or lost: waiting for " + h.names(absent) + orRecover, true
 	case some.outrun() && late:
 		return outrunText(some.witnessed, some.last) + orRecover, true
-	case len(voters) == 0 && len(absent) > 0:
-		return "this replica is empty: waiting to hear from " + h.names(absent), late
-	case len(voters) == 0 && (some.outrun() || g.placement.Existing && late):
-		return "every replica is empty, but the group has run before" + orRecover, true
-	case len(voters) == 0:
-		return "founding the group", false
 	case !majorityAmong(reached, voters) && g.leaderless() > orderly+askPeriod:
 		return "no majority: waiting for the data of " + h.names(absent) + orRecover, late
 	case g.doubt != nil && g.awaitsAll():
 		return "this disk may be old, and only " + h.names(g.silentVoters()) + " can tell" + orRecover, late
+	case g.doubt != nil && len(g.silentVoters()) > 0:
+		return "this disk may be old: waiting a lease period for " + h.names(g.silentVoters()), false
 	case g.doubt != nil:
-		why = "this disk may be old: waiting out a lease period"
-		if silent := g.silentVoters(); len(silent) > 0 {
-			why += ", or for " + h.names(silent)
-		}
-		return why, false
+		return "this disk may be old: waiting out a lease period", false
 	case !slices.Contains(voters, g.member):
 		return "waiting for the leader to admit this replica", false
 	}
