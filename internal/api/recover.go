@@ -13,6 +13,7 @@ import (
 	"example.com/tidegate/internal/directory"
 	"example.com/tidegate/internal/lease"
 	"example.com/tidegate/internal/node"
+	"example.com/tidegate/internal/replica"
 )
 
 const (
@@ -38,7 +39,8 @@ type Recovery struct {
 // recoveryOrder goes to every node, which answers with the groups of which it has a replica.
 type recoveryOrder struct {
 	Groups     []uint32
-	Generation uint32 // 0 only asks
+	Among      map[uint32][]replica.NodeID // for each group to recover; without it, the order only asks
+	Generation uint32
 }
 
 // serving says, by group, whether a node's replica leads and can commit.
@@ -83,8 +85,8 @@ func (s *Server) recoverHere(ctx context.Context, order recoveryOrder) (serving,
 	return node.Call(ctx, s.Node, func(now time.Duration, core *controller.Core) serving {
 		answer := serving{}
 		for _, group := range order.Groups {
-			if order.Generation != 0 {
-				core.Replicas().Recover(core.Local(now), group, order.Generation)
+			if among := order.Among[group]; len(among) > 0 {
+				core.Replicas().Recover(core.Local(now), group, order.Generation, among)
 			}
 			if status, ok := core.Replicas().Status(group); ok {
 				answer[group] = len(status.UpToDate) > 0
@@ -94,67 +96,73 @@ func (s *Server) recoverHere(ctx context.Context, order recoveryOrder) (serving,
 	})
 }
 
-// send gives the order to the nodes. It returns those that answered and, for each group that has a replica among
-// them, its working leader or 0.
-func (r recoverer) send(ctx context.Context, nodes []uint32, order recoveryOrder) (reached []uint32, leaders map[uint32]uint32) {
-	leaders = map[uint32]uint32{}
+// groupState is what the nodes within reach say of a group.
+type groupState struct {
+	among  []replica.NodeID // those with a replica
+	leader uint32           // one that works, or 0
+}
+
+// send gives the order to the nodes, and returns those that answered and what they said.
+func (r recoverer) send(ctx context.Context, nodes []uint32, order recoveryOrder) (reached []uint32, groups map[uint32]groupState) {
+	groups = map[uint32]groupState{}
 	for _, result := range r.remote.All(ctx, nodes, Patience, order) {
 		if result.Err == nil {
 			reached = append(reached, result.Node)
 		}
-		for group, serves := range result.Value {
-			if serves {
-				leaders[group] = result.Node
-			} else if leaders[group] == 0 {
-				leaders[group] = 0
+		for id, serves := range result.Value {
+			group := groups[id]
+			if group.among = append(group.among, replica.NodeID(result.Node)); serves {
+				group.leader = result.Node
 			}
+			groups[id] = group
 		}
 	}
-	return reached, leaders
+	return reached, groups
 }
 
 func (r recoverer) recover(ctx context.Context, in *Body[RecoveryRequest]) ([]Recovery, error) {
-	groups, err := r.chooseGroups(in.Body)
+	chosen, err := r.chooseGroups(in.Body)
 	if err != nil {
 		return nil, err
 	}
 	state := r.Node.Directory()
-	reached, before := r.send(ctx, state.NodeIDs(), recoveryOrder{Groups: groups})
-	stuck := slices.DeleteFunc(slices.Clone(groups), func(group uint32) bool {
-		leader, hosted := before[group]
-		return leader != 0 || !hosted
-	})
+	reached, before := r.send(ctx, state.NodeIDs(), recoveryOrder{Groups: chosen})
 	// The time is only a further lower bound, for when every record of the last generation is gone.
-	order := recoveryOrder{Groups: stuck, Generation: uint32(max(1, r.Node.Wall().Unix()))}
-	var after map[uint32]uint32
-	leaderless := func(group uint32) bool { return after[group] == 0 }
-	for end := time.Now().Add(recoveryPatience); slices.ContainsFunc(stuck, leaderless) && time.Now().Before(end) && ctx.Err() == nil; {
+	order := recoveryOrder{Among: map[uint32][]replica.NodeID{}, Generation: uint32(max(1, r.Node.Wall().Unix()))}
+	for _, id := range chosen {
+		if group, hosted := before[id]; hosted && group.leader == 0 {
+			order.Groups, order.Among[id] = append(order.Groups, id), group.among
+		}
+	}
+	if len(order.Groups) > 0 {
+		r.Audit(r.Record(ctx, "recover", fmt.Sprintf("%d groups, from nodes %v", len(order.Groups), state.Names(reached))))
+	}
+	var after map[uint32]groupState
+	leaderless := func(id uint32) bool { return after[id].leader == 0 }
+	for end := time.Now().Add(recoveryPatience); slices.ContainsFunc(order.Groups, leaderless) && time.Now().Before(end) && ctx.Err() == nil; {
 		_, after = r.send(ctx, reached, order)
-		order.Generation = 0
+		order.Among = nil
 		time.Sleep(recoveryPoll)
 	}
-	results := make([]Recovery, len(groups))
-	for i, group := range groups {
-		results[i] = outcomeOf(state, group, before, after)
-	}
-	if len(stuck) > 0 {
-		r.Audit(r.Record(ctx, "recover", fmt.Sprintf("%d groups, from nodes %v", len(stuck), state.Names(reached))))
+	results := make([]Recovery, len(chosen))
+	for i, id := range chosen {
+		results[i] = outcomeOf(state, id, before[id], after[id])
 	}
 	return results, nil
 }
 
-func outcomeOf(state *directory.State, group uint32, before, after map[uint32]uint32) Recovery {
-	leader, _ := state.Node(max(before[group], after[group]))
+func outcomeOf(state *directory.State, id uint32, before, after groupState) Recovery {
+	leader, _ := state.Node(max(before.leader, after.leader))
 	result := Recovery{Outcome: "failed", Leader: leader.Name}
-	if station := state.Station(group); station != nil {
+	if station := state.Station(id); station != nil {
 		result.Station = station.Name
 	}
-	switch _, hosted := before[group]; {
-	case !hosted:
+	switch {
+	case len(before.among) == 0:
 		result.Outcome = "no_replica"
-	case before[group] != 0:
+	case before.leader != 0:
 		result.Outcome = "healthy"
-	case after[group] != 0:
+	case after.leader != 0:
 		result.Outcome = "recovered"
 	}
 	return result

@@ -71,9 +71,9 @@ func (r *registry) start(founding *directory.State) {
 	}
 	switch {
 	case kept.Revision > 0:
-		r.follow(&kept)
+		r.follow(&kept, false)
 	case founding != nil:
-		r.keep(founding.CopyFor(r.core.config.ID))
+		r.keep(founding.CopyFor(r.core.config.ID), true)
 	}
 }
 
@@ -140,7 +140,7 @@ func (r *registry) handle(from uint32, m message) {
 	case m.Update != nil:
 		if updated, ok := r.copy.Load().Updated(*m.Update); ok {
 			r.doubts = 0
-			r.keep(updated)
+			r.keep(updated, false)
 		}
 	case m.Verdict != nil && !m.Verdict.Lacks:
 		r.doubts = 0
@@ -153,17 +153,17 @@ func (r *registry) handle(from uint32, m message) {
 	}
 }
 
-func (r *registry) keep(state *directory.State) {
+func (r *registry) keep(state *directory.State, first bool) {
 	r.core.replicas.Keep(directory.Encode(state))
-	r.follow(state)
+	r.follow(state, first)
 }
 
-// follow makes state the node's copy, and passes on what changed.
-func (r *registry) follow(state *directory.State) {
+// follow makes state the node's copy, and passes on what changed. first says that it founds the cluster.
+func (r *registry) follow(state *directory.State, first bool) {
 	old := r.copy.Swap(state)
 	r.core.log.Info("directory copy updated", "revision", state.Revision)
 	if state.Cluster.Revision > old.Revision {
-		r.core.replicas.Place(directory.Group, placement(state.Cluster.Members, state.Cluster.Moved))
+		r.core.replicas.Place(directory.Group, placement(state.Cluster.Members, first))
 	}
 	for _, station := range state.Stations {
 		if station.Revision <= old.Revision {
@@ -175,13 +175,17 @@ func (r *registry) follow(state *directory.State) {
 		case station.Removed:
 			r.core.replicas.Remove(station.ID)
 		case here || station.Hosted(r.core.config.ID):
+			// A node that fetches its first copy may have lost its disk, so it cannot tell which stations are new.
+			if !station.Moved && (first || old.Revision > 0 && int(station.ID) > len(old.Stations)) {
+				r.core.stations.created[station.ID] = true
+			}
 			r.core.stations.refresh(station.ID)
 		}
 	}
 }
 
-func placement(nodes []uint32, moved bool) replica.Placement {
-	p := replica.Placement{Existing: moved}
+func placement(nodes []uint32, created bool) replica.Placement {
+	p := replica.Placement{New: created}
 	for _, node := range nodes {
 		p.Voters = append(p.Voters, replica.NodeID(node))
 	}

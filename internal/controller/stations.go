@@ -29,10 +29,11 @@ type stations struct {
 	incidents map[uint32][]string // see TakeIncidents
 	touched   []*hosted           // called since they last advanced
 	stale     []uint32            // whose inventory or placement may have changed in the node's copy of the directory
+	created   map[uint32]bool     // those of stale whose creation this node has just seen
 }
 
 func newStations(core *Core) stations {
-	return stations{core: core, byID: map[uint32]*hosted{}, incidents: map[uint32][]string{}}
+	return stations{core: core, byID: map[uint32]*hosted{}, created: map[uint32]bool{}, incidents: map[uint32][]string{}}
 }
 
 // Station gives this node's replica of a station, or nil. Its methods take Local time. It will be advanced.
@@ -121,7 +122,8 @@ func (s *stations) takeEntry(id uint32) {
 	if entry == nil {
 		return
 	}
-	wanted := placement(entry.Nodes, entry.Moved)
+	wanted := placement(entry.Nodes, s.created[id])
+	delete(s.created, id)
 	wanted.Generation = s.core.Directory().Cluster.Generation
 	s.core.replicas.Place(id, wanted)
 	h := s.byID[id]

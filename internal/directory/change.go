@@ -90,9 +90,8 @@ func (s *State) revise(change Change) {
 	s.Revision++
 	s.Lineage = append(slices.Clip(s.Lineage[max(0, len(s.Lineage)-lineageLength):]), change.ID)
 	if change.Cluster != nil {
-		moved := s.Cluster.Moved || s.Revision > 1 && !slices.Equal(s.Cluster.Members, change.Cluster.Members)
 		s.Cluster = *change.Cluster
-		s.Cluster.Revision, s.Cluster.Moved = s.Revision, moved
+		s.Cluster.Revision = s.Revision
 	}
 	s.Stations = slices.Clone(s.Stations)
 	for _, station := range change.Stations {

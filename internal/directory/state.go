@@ -35,7 +35,6 @@ type Cluster struct {
 	Nodes    []Node   // in rising order of ID
 	LastNode uint32   // the highest id of a node that has been removed
 	Members  []uint32 // the nodes that host the directory group
-	Moved    bool     // Members has changed, so the group must never be founded afresh
 	Tokens   []Token
 	// Generation is that of new stations' sequence numbers. A restore puts it above all of the old cluster's.
 	Generation uint32

@@ -122,7 +122,7 @@ func (c *cluster) node(id NodeID) *testNode { return c.nodes[id-1] }
 
 func (c *cluster) place(group uint32, placement Placement) {
 	c.placements[group] = placement
-	if c.histories[group] == nil {
+	if placement.New = c.histories[group] == nil; placement.New {
 		c.histories[group] = &history{digests: map[lease.Seq]chain{}}
 	}
 	for _, n := range c.nodes {

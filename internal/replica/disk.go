@@ -123,7 +123,7 @@ func (g *group) hold(m *pb.Message) {
 
 func (g *group) nextRecord() store.Record {
 	d, log := &g.disk, &g.log
-	r := record{Number: d.records, Member: g.member, Term: log.term, Vote: log.vote, Commit: log.commit, After: d.index}
+	r := record{Number: d.records, Member: g.member, Unborn: g.unborn, Term: log.term, Vote: log.vote, Commit: log.commit, After: d.index}
 	if d.records == 0 || d.spareBytes < 0 || !log.holds(d.index) {
 		r.Number, r.After, d.spareBytes = 0, log.applied, minLogBytes
 		if !log.blank() {

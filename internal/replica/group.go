@@ -36,7 +36,9 @@ type group struct {
 	lead     leadership
 	shun     shun
 	survey   survey
-	doubt    *doubt   // while set, the replica neither votes nor acknowledges
+	doubt    *doubt // while set, the replica neither votes nor acknowledges
+	recovery recovery
+	unborn   bool     // the replica has been empty since it saw its group being created
 	floor    position // it votes for no log that ends before this, its own included
 
 	touched, proposing, claims, closed bool
@@ -51,7 +53,7 @@ type told struct {
 
 // resume takes up a replica from the disk.
 func (g *group) resume(stored *storedGroup) error {
-	g.log, g.disk.named = stored.log, true
+	g.log, g.unborn, g.disk.named = stored.log, stored.unborn, true
 	g.disk.index, g.disk.commit = g.log.last().Index, g.log.commit
 	g.disk.records, g.disk.spareBytes = stored.records, minLogBytes/int(1+g.id%4) // groups' snapshots take turns
 	if !g.log.blank() {
@@ -236,11 +238,14 @@ func (g *group) install(snapshot *pb.Snapshot) {
 		panic(fmt.Sprintf("group %d: restore the leader's snapshot: %v", g.id, err))
 	}
 	g.log.reset(snapshotPosition(snapshot), snapshot.GetMetadata().GetConfState())
-	g.host.peersStale = true
+	g.unborn, g.host.peersStale = false, true
 	g.saveAll()
 }
 
 func (g *group) tick() {
+	if g.recovery.generation != 0 {
+		g.tickRecovery()
+	}
 	switch {
 	case g.state == raft.StateLeader:
 		g.tickLeader()
@@ -265,7 +270,7 @@ func majorityOf(voters []uint64) int { return len(voters)/2 + 1 }
 
 // associates lists the other nodes that this replica has business with.
 func (g *group) associates() []NodeID {
-	nodes := slices.Concat(nodesOf(g.members()), g.placement.Voters, nodesOf(g.best().Voters))
+	nodes := slices.Concat(nodesOf(g.members()), g.placement.Voters, nodesOf(g.best().Voters), g.recovery.among)
 	slices.Sort(nodes)
 	return slices.DeleteFunc(slices.Compact(nodes), func(node NodeID) bool { return node == g.host.config.Node })
 }

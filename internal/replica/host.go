@@ -96,7 +96,7 @@ func (h *Host) Kept() []byte { return h.kept }
 // repeated, and takes effect in the next Advance.
 func (h *Host) Place(group uint32, placement Placement) {
 	old, known := h.placements[group]
-	if known && old.Existing == placement.Existing && old.Generation == placement.Generation && slices.Equal(old.Voters, placement.Voters) {
+	if known && old.Generation == placement.Generation && slices.Equal(old.Voters, placement.Voters) {
 		return
 	}
 	placement.Voters = slices.Clone(placement.Voters)
@@ -181,7 +181,7 @@ func (h *Host) adopt(id uint32) {
 	g, placement := h.groupByID[id], h.placements[id]
 	switch {
 	case g == nil && placement.names(h.config.Node):
-		h.openBlank(id)
+		h.openBlank(id).unborn = placement.New
 	case g == nil:
 	case h.removed[id]:
 		h.close(g)

@@ -12,7 +12,7 @@ func TestGroupMovesToOtherNodesAndMissesNoEpoch(t *testing.T) {
 		for range 3 {
 			c.addNode()
 		}
-		c.place(1, Placement{Voters: voters, Existing: true})
+		c.place(1, Placement{Voters: voters})
 		c.run(8 * time.Second)
 		c.requireWhole()
 		c.requireGapUnder(testEpoch + tick)
@@ -28,7 +28,7 @@ func TestGroupMovesToOtherNodesAndMissesNoEpoch(t *testing.T) {
 func TestDeadNodeIsReplacedAndLeavesWhenItReturns(t *testing.T) {
 	c := running(t, 3, 1)
 	c.node(3).kill()
-	c.place(1, Placement{Voters: []NodeID{1, 2, c.addNode().id}, Existing: true})
+	c.place(1, Placement{Voters: []NodeID{1, 2, c.addNode().id}})
 	c.run(time.Second)
 	c.node(1).kill()
 	c.run(time.Second)

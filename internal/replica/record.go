@@ -27,6 +27,7 @@ type record struct {
 	Number             uint64   // from 0 in each log, so that a missing record shows
 	Member             uint64
 	Term, Vote, Commit uint64
+	Unborn             bool
 	Snapshot           *storedSnapshot
 	After              uint64 // the index before Entries
 	Entries            []storedEntry
@@ -50,6 +51,7 @@ type storedEntry struct {
 type storedGroup struct {
 	member   uint64
 	records  uint64
+	unborn   bool
 	log      raftLog
 	snapshot []byte
 }
@@ -103,7 +105,7 @@ func readLog(records [][]byte) (*storedGroup, error) {
 func (s *storedGroup) add(r *record) bool {
 	log := &s.log
 	if r.Number == 0 {
-		s.member = r.Member
+		s.member, s.unborn = r.Member, r.Unborn
 		if snapshot := r.Snapshot; snapshot != nil {
 			log.reset(snapshot.At, &pb.ConfState{Voters: snapshot.Voters, Learners: snapshot.Learners})
 			s.snapshot = snapshot.Data

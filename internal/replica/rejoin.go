@@ -12,10 +12,7 @@ const fence = lease.Period + 3*lease.Period*lease.DriftPPM/1_000_000
 
 // doubt is a replica's state after a start. Its disk may be an old copy, which has forgotten votes and
 // acknowledgements, and nothing on the node can tell.
-type doubt struct {
-	since    time.Duration
-	recovery uint32 // if not 0, the operator wants a generation of at least this
-}
+type doubt struct{ since time.Duration }
 
 func (g *group) beginDoubt() {
 	g.doubt, g.survey = &doubt{since: g.host.clock}, survey{}

@@ -32,8 +32,21 @@ func (c *cluster) requireWhole() {
 	}
 }
 
-func (n *testNode) recover(group, generation uint32) {
-	n.after(0, func() { n.host.Recover(n.now, group, generation) })
+// recover gives the order to the nodes.
+func (c *cluster) recover(group, generation uint32, among ...NodeID) {
+	for _, id := range among {
+		n := c.node(id)
+		n.after(0, func() { n.host.Recover(c.now, group, generation, among) })
+	}
+}
+
+func (c *cluster) living() (ids []NodeID) {
+	for _, n := range c.nodes {
+		if n.host != nil {
+			ids = append(ids, n.id)
+		}
+	}
+	return ids
 }
 
 func TestAnyDiskRejoinsWithoutAnElection(t *testing.T) {
@@ -246,7 +259,7 @@ func TestRecoveryRaisesTheGeneration(t *testing.T) {
 			lose(c)
 			c.run(5 * time.Second)
 			c.node(3).requireWaiting(1, true, "tidegate recover")
-			c.node(3).recover(1, 0)
+			c.recover(1, 0, c.living()...)
 			c.run(lease.Period)
 			c.requireStopped(1)
 			c.run(500 * time.Millisecond)
@@ -263,7 +276,7 @@ func TestRecoveryRaisesTheGeneration(t *testing.T) {
 	}
 }
 
-func TestRecoveryKeepsTheNewestLogWhicheverNodeIsAsked(t *testing.T) {
+func TestRecoveryKeepsTheNewestLog(t *testing.T) {
 	c := running(t, 5, 1)
 	c.node(5).kill()
 	c.run(time.Second)
@@ -272,7 +285,7 @@ func TestRecoveryKeepsTheNewestLogWhicheverNodeIsAsked(t *testing.T) {
 	}
 	c.node(5).start()
 	c.run(time.Second)
-	c.node(5).recover(1, 77)
+	c.recover(1, 77, 4, 5)
 	c.run(4 * time.Second)
 	c.requireServed()
 	if generation := c.histories[1].newest.Generation; generation != 77 {
@@ -282,14 +295,12 @@ func TestRecoveryKeepsTheNewestLogWhicheverNodeIsAsked(t *testing.T) {
 
 func TestRecoveryLeavesAHealthyGroupAlone(t *testing.T) {
 	c := running(t, 3, 1)
-	for _, n := range c.nodes {
-		n.recover(1, 0)
-	}
+	c.recover(1, 0, 1, 2, 3)
 	c.run(time.Second)
 	c.requireGapUnder(testEpoch + tick)
 	c.isolate(3, true, true)
 	c.run(time.Second)
-	c.node(3).recover(1, 0)
+	c.recover(1, 0, 3)
 	c.run(time.Second)
 	c.isolate(3, false, false)
 	c.run(5 * time.Second)
@@ -310,7 +321,7 @@ func TestLoneReplicaWithAnOldDiskWaitsForRecovery(t *testing.T) {
 	c.run(4 * time.Second)
 	n.requireWaiting(1, true, "cameras have seen grant")
 	c.forgiving = true
-	n.recover(1, 0)
+	c.recover(1, 0, 1)
 	c.run(4 * time.Second)
 	c.requireServed()
 }
@@ -324,7 +335,45 @@ func TestGroupWithoutAWitnessWaitsForEveryVoter(t *testing.T) {
 	c.run(10 * time.Second)
 	c.requireStopped(unwitnessedGroup)
 	c.node(2).requireWaiting(unwitnessedGroup, true, "only node 3 can tell")
-	c.node(1).recover(unwitnessedGroup, 0)
+	c.recover(unwitnessedGroup, 0, 1, 2)
 	c.run(4 * time.Second)
 	c.requireServed()
+}
+
+func TestPartitionDuringARecoveryFoundsNothing(t *testing.T) {
+	c := running(t, 3, 1)
+	c.node(2).restartWith(&store.Memory{})
+	c.node(3).restartWith(&store.Memory{})
+	c.run(time.Second)
+	c.recover(1, 5, 1, 2, 3)
+	c.run(time.Second)
+	c.isolate(1, true, true)
+	c.run(5 * time.Second)
+	c.requireLeads(0, 0, 0)
+	c.isolate(1, false, false)
+	c.run(time.Second)
+	c.requireWhole()
+}
+
+func TestGroupThatLostEveryDiskIsNotFoundedAgain(t *testing.T) {
+	c := running(t, 3, 1)
+	c.histories[1].witnessed, c.unseen = lease.Seq{}, true
+	for _, n := range c.nodes {
+		n.restartWith(&store.Memory{})
+	}
+	c.run(10 * time.Second)
+	c.requireLeads(0, 0, 0)
+	c.node(1).requireWaiting(1, true, "has run before")
+}
+
+func TestNewGroupIsFoundedEvenIfAllNodesRestartFirst(t *testing.T) {
+	c := newCluster(t, 1, 3, 1)
+	c.isolate(3, true, true)
+	c.run(time.Second)
+	clear(c.cuts)
+	for _, n := range c.nodes {
+		n.restartWith(n.disk)
+	}
+	c.run(time.Second)
+	c.requireWhole()
 }

@@ -69,9 +69,9 @@ type Config struct {
 type Placement struct {
 	// Voters hold the replicas that count. The first is the preferred leader.
 	Voters []NodeID
-	// Existing forbids founding the group, which otherwise happens when every voter says that it has nothing.
-	// Set it once the voters have changed, and on a node that joins a running cluster.
-	Existing bool
+	// New says that this node has just seen the group being created. A group is founded when all of its voters are
+	// empty and one of them knows it to be new, so that nodes which have all lost their disks cannot found it again.
+	New bool
 	// Generation is the one in which the group is founded: above all that an earlier cluster may have used.
 	Generation uint32
 }

@@ -85,7 +85,7 @@ func (g *group) waiting() (why string, needsRecovery bool) {
 		return "it leads, but too few of the other replicas take part", false
 	case g.leader != 0:
 		return "", false
-	case g.doubt != nil && g.doubt.recovery != 0:
+	case g.recovery.fenced:
 		return "recovering: waiting for all earlier leases to expire", false
 	}
 	if len(g.best().Voters) == 0 {
@@ -100,7 +100,7 @@ func (g *group) waitingToFound() (why string, needsRecovery bool) {
 	switch absent := g.absent(reached, nil); {
 	case len(absent) > 0:
 		return "this replica is empty: waiting to hear from " + g.host.names(absent), late
-	case outlineOf(reached).outrun() || g.placement.Existing && late:
+	case outlineOf(reached).outrun() || !outlineOf(reached).unborn:
 		return "every replica is empty, but the group has run before" + orRecover, true
 	}
 	return "founding the group", false

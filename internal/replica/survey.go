@@ -32,7 +32,8 @@ type standing struct {
 	Fitness   fitness  `cbor:"12,keyasint,omitempty"`
 	Claims    bool     `cbor:"13,keyasint,omitempty"` // it wants the receiver's lead
 	Founder   NodeID   `cbor:"14,keyasint,omitempty"` // who may found the group, as it sees it
-	Recovery  uint32   `cbor:"15,keyasint,omitempty"` // the least generation of a recovery that it takes part in
+	Recovery  uint32   `cbor:"15,keyasint,omitempty"` // the generation of the order for which it has stopped
+	Unborn    bool     `cbor:"16,keyasint,omitempty"`
 
 	heardAt time.Duration
 }
@@ -58,13 +59,11 @@ func (g *group) standing() *standing {
 	s := &standing{
 		Member: g.member, Term: g.log.term, Last: g.log.last(), Applied: g.log.applied, Voters: g.voters(),
 		Witnessed: g.witnessed(), Leads: g.state == raft.StateLeader, Serves: g.serves(),
-		Doubts: g.doubt != nil, Fitness: g.fitness(), Claims: g.claims, heardAt: g.host.clock,
+		Doubts: g.doubt != nil, Fitness: g.fitness(), Claims: g.claims,
+		Founder: g.placement.preferred(), Unborn: g.unborn, heardAt: g.host.clock,
 	}
-	if !g.placement.Existing {
-		s.Founder = g.placement.preferred()
-	}
-	if g.doubt != nil {
-		s.Recovery = g.doubt.recovery
+	if g.recovery.fenced {
+		s.Recovery = g.recovery.generation
 	}
 	return s
 }
@@ -116,7 +115,9 @@ func (g *group) hear(s *standing) {
 	if s.Member == g.leader && !s.Leads {
 		g.forgetLeader()
 	}
-	g.followRecovery(s)
+	if g.endsRecovery(s) {
+		g.recovery = recovery{}
+	}
 	if g.state == raft.StateLeader {
 		if s.Claims {
 			g.yieldTo(s)
@@ -137,7 +138,7 @@ func (g *group) hear(s *standing) {
 func (g *group) reconsider() {
 	switch {
 	case !g.disk.named:
-	case g.doubt != nil && g.doubt.recovery != 0:
+	case g.recovery.fenced:
 		g.tryRecovery()
 	case g.doubt != nil:
 		g.tryRejoin()
@@ -173,12 +174,14 @@ type outline struct {
 	term      uint64   // the highest
 	last      position // the newest log's end
 	witnessed position // the newest entry that the world has seen
+	unborn    bool     // one of them knows the group to be new
 	leadTerm  uint64   // the highest in which one of them leads
 }
 
 func outlineOf(standings []*standing) (o outline) {
 	for _, s := range standings {
 		o.term, o.last, o.witnessed = max(o.term, s.Term), later(o.last, s.Last), later(o.witnessed, s.Witnessed)
+		o.unborn = o.unborn || s.Unborn
 		if s.Leads {
 			o.leadTerm = max(o.leadTerm, s.Term)
 		}

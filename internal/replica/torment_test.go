@@ -78,7 +78,7 @@ func (c *cluster) moveReplica(to NodeID) {
 	voters := slices.Clone(c.placements[group].Voters)
 	if !slices.Contains(voters, to) && c.histories[group].newest.Index > 0 {
 		voters[c.random.IntN(len(voters))] = to
-		c.place(group, Placement{Voters: voters, Existing: true})
+		c.place(group, Placement{Voters: voters})
 	}
 }
 

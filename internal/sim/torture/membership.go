@@ -7,6 +7,7 @@ import (
 
 	"example.com/tidegate/internal/controller"
 	"example.com/tidegate/internal/directory"
+	"example.com/tidegate/internal/replica"
 	"example.com/tidegate/internal/sim/plan"
 	"example.com/tidegate/internal/sim/scenario"
 )
@@ -111,9 +112,15 @@ func (g *game) recover(group uint32) {
 		return
 	}
 	generation := uint32(g.Network.Now().Seconds())
+	var among []replica.NodeID
+	for _, node := range reached {
+		if _, hosts := g.Core(node).Replicas().Status(group); hosts {
+			among = append(among, replica.NodeID(plan.ID(node)))
+		}
+	}
 	for _, node := range reached {
 		g.Call(node, func(now time.Duration, core *controller.Core) {
-			core.Replicas().Recover(core.Local(now), group, generation)
+			core.Replicas().Recover(core.Local(now), group, generation, among)
 		})
 	}
 }
