@@ -33,7 +33,7 @@ type Pacer[T any] struct {
 	schedule Schedule
 	deadline time.Duration
 	planned  time.Duration
-	broken   bool // a frame was discarded, so only a key frame is worth sending
+	broken   bool // frames were or will be discarded, so only a key frame is worth sending
 	steering steering
 }
 
@@ -57,20 +57,6 @@ func (p *Pacer[T]) Follow(now time.Duration, schedule Schedule) {
 // Allowed returns the rate that may be sent now, 0 while paused, and when it next changes.
 func (p *Pacer[T]) Allowed(now time.Duration) (rate Rate, until time.Duration) {
 	return p.schedule.At(now)
-}
-
-// Push queues a frame, unless it could not be decoded or the camera is paused.
-func (p *Pacer[T]) Push(now time.Duration, frame Frame[T]) (queued bool) {
-	if rate, _ := p.schedule.At(now); rate == 0 || (p.broken && !frame.Key) || len(p.frames) == maxFrames {
-		p.broken = true
-		return false
-	}
-	if len(p.frames) == 0 {
-		p.clear = max(p.clear, now)
-	}
-	p.broken = false
-	p.frames = append(p.frames, frame)
-	return true
 }
 
 // Due is when the next packet may leave, or Never if there is none.

@@ -121,7 +121,7 @@ func TestAPausedCameraResumesWithAKeyFrame(t *testing.T) {
 	if plan := pacer.Plan(lease.BrakeLife); !plan.Key || plan.Target < Floor {
 		t.Errorf("after the pause: %+v", plan)
 	}
-	if pacer.Push(lease.BrakeLife, Frame[struct{}]{Captured: lease.BrakeLife, Left: 100}) {
+	if pacer.Push(lease.BrakeLife, Frame[struct{}]{Captured: lease.BrakeLife, Left: 100}) != 100 {
 		t.Error("a frame that cannot be decoded was queued")
 	}
 }

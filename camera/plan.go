@@ -20,44 +20,65 @@ type Plan struct {
 }
 
 // Plan must be called before each frame is encoded, or else before each is pushed. If the queue would make that
-// frame late too, it discards the frames that are already doomed and starts afresh. A short delay costs less than
-// that, since a late frame still lets the ones after it decode.
+// frame late too, it asks for a key frame, which will replace the frames that are already doomed. A short delay
+// costs less than that, since a late frame still lets the ones after it decode.
 func (p *Pacer[T]) Plan(now time.Duration) Plan {
 	rate, _ := p.schedule.At(now)
 	if rate == 0 {
-		discarded := p.discardFrom(0)
-		p.broken = true
-		return Plan{Discarded: discarded}
+		return Plan{Discarded: p.Abandon()}
 	}
 	frameGap := min(now-p.planned, p.deadline)
 	p.planned = now
-	var plan Plan
-	emptyAt, doomed := p.forecast(now, rate)
-	if emptyAt+frameGap+transit > now+p.deadline {
-		plan.Discarded = p.discardFrom(doomed)
-		emptyAt, _ = p.forecast(now, rate)
+	all, timely := p.forecast(now, rate)
+	if timely.frames < all.frames && all.sent+frameGap+transit > now+p.deadline {
+		p.broken, all = true, timely
 	}
-	p.steering.adjust(rate, frameGap, emptyAt-now)
-	plan.Target, plan.Key = p.Target(now), p.broken
-	return plan
+	p.steering.adjust(rate, frameGap, all.sent-now)
+	return Plan{Target: p.Target(now), Key: p.broken}
 }
 
-// forecast returns when the queue will be or became empty, and from which frame on all in it will be late.
-func (p *Pacer[T]) forecast(now time.Duration, rate Rate) (emptyAt time.Duration, doomed int) {
-	if len(p.frames) == 0 {
-		return p.clear, 0
+// Push queues a frame, and returns the bytes that it discarded instead: of the frame itself if it could not be
+// decoded or the camera is paused, or of doomed frames that it replaces.
+func (p *Pacer[T]) Push(now time.Duration, frame Frame[T]) (discarded int) {
+	rate, _ := p.schedule.At(now)
+	if rate == 0 || (p.broken && !frame.Key) || len(p.frames) == maxFrames {
+		p.broken = true
+		return frame.Left
 	}
+	if p.broken {
+		_, timely := p.forecast(now, rate)
+		discarded, p.broken = p.discardFrom(timely.frames), false
+	}
+	if len(p.frames) == 0 {
+		p.clear = max(p.clear, now)
+	}
+	p.frames = append(p.frames, frame)
+	return discarded
+}
+
+// lot is the first frames of the queue, and when they will have been sent. An empty queue was sent in the past.
+type lot struct {
+	frames int
+	sent   time.Duration
+}
+
+// forecast returns the whole queue, and its part up to the last frame that will arrive in time.
+func (p *Pacer[T]) forecast(now time.Duration, rate Rate) (all, timely lot) {
+	all.sent = p.clear
+	if len(p.frames) > 0 {
+		all.sent = max(p.clear, now)
+	}
+	timely = all
 	perByte := 1 / bytesPerNano(rate)
-	emptyAt = max(p.clear, now)
 	for i := range p.frames {
 		frame := &p.frames[i]
-		lastPacket := (frame.Left-1)%MaxPacket + 1 // it leaves before it is paid for
-		if emptyAt+time.Duration(float64(frame.Left-lastPacket)*perByte)+transit <= frame.Captured+p.deadline {
-			doomed = i + 1
+		all = lot{i + 1, all.sent + time.Duration(float64(frame.Left)*perByte)}
+		lastPacket := time.Duration(float64((frame.Left-1)%MaxPacket+1) * perByte) // it leaves before it is paid for
+		if all.sent-lastPacket+transit <= frame.Captured+p.deadline {
+			timely = all
 		}
-		emptyAt += time.Duration(float64(frame.Left) * perByte)
 	}
-	return emptyAt, doomed
+	return all, timely
 }
 
 // Abandon is for when the far end asks for a key frame. Nothing queued could be decoded, and it would only delay
@@ -70,7 +91,6 @@ func (p *Pacer[T]) Abandon() (discarded int) {
 func (p *Pacer[T]) discardFrom(first int) (bytes int) {
 	for i := first; i < len(p.frames); i++ {
 		bytes += p.frames[i].Left
-		p.broken = true
 	}
 	p.frames = slices.Delete(p.frames, first, len(p.frames))
 	return bytes

@@ -169,7 +169,6 @@ func (c *hosted) capture(at time.Duration) {
 	if frame.Key {
 		payload.flags |= video.Key
 	}
-	if !c.pacer.Push(reading, camera.Frame[shot]{Captured: reading, Left: frame.Bytes, Key: frame.Key, Payload: payload}) {
-		c.encoder.Refund(frame.Bytes)
-	}
+	queued := camera.Frame[shot]{Captured: reading, Left: frame.Bytes, Key: frame.Key, Payload: payload}
+	c.encoder.Refund(c.pacer.Push(reading, queued))
 }
