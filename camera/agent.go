@@ -22,6 +22,8 @@ type AgentConfig struct {
 	OnAnswer func(Answer)
 	// OnGrant, if set, sees every authentic grant for this boot, and whether it was applied.
 	OnGrant func(grant *Grant, applied bool)
+	// OnBrake, if set, sees every brake that takes effect: the station's limit, or 0, and whether the camera pauses.
+	OnBrake func(limit Rate, pause bool)
 }
 
 // Agent holds a camera's lease. Call Advance at the start, after any other method and at the time that it returned.
@@ -56,7 +58,7 @@ func (a *Agent) Receive(now time.Duration, from netip.AddrPort, datagram []byte)
 		return a.arrived.Open(datagram, key) == nil && a.arrived.Boot == boot && a.takeGrant(now, from, &a.arrived)
 	case wire.KindBrake:
 		var brake wire.Brake
-		return brake.Open(datagram, key) == nil && brake.Boot == boot && a.terms.takeBrake(&brake)
+		return brake.Open(datagram, key) == nil && brake.Boot == boot && a.takeBrake(&brake)
 	case wire.KindChallenge:
 		var challenge wire.Challenge
 		if challenge.Open(datagram, key) == nil && challenge.Boot == boot {
@@ -85,6 +87,14 @@ func (a *Agent) takeGrant(now time.Duration, from netip.AddrPort, grant *Grant) 
 		a.reporter.fed(now)
 		a.routes.fed(now, from)
 		a.answer(now, Answer{Request: grant.Request, Granted: true, Heading: grant.Heading})
+	}
+	return applied
+}
+
+func (a *Agent) takeBrake(brake *wire.Brake) bool {
+	applied := a.terms.takeBrake(brake)
+	if applied && a.config.OnBrake != nil {
+		a.config.OnBrake(brake.Limit, brake.Pause)
 	}
 	return applied
 }

@@ -44,6 +44,7 @@ func (c *hosted) startAgent() {
 		Boot:        h.random.Uint64() + uint64(h.config.Start), // another run on one cluster is another boot
 		Send:        c.send,
 		OnGrant:     c.noteGrant,
+		OnBrake:     c.noteBrake,
 		OnAnswer:    c.noteAnswer,
 	})
 }
@@ -90,6 +91,12 @@ func (c *hosted) noteGrant(grant *camera.Grant, applied bool) {
 	if applied {
 		c.ladder, c.expiries, c.heading = grant.Ladder, expiries, grant.Heading
 	}
+}
+
+func (c *hosted) noteBrake(limit lease.Rate, pause bool) {
+	h := c.host
+	h.brake = record.Brake{At: c.logTime(), Camera: c.id(), Limit: int32(limit), Pause: pause}
+	h.config.Log.Write(&h.brake)
 }
 
 // noteAllowance tells the score what the camera may send from at on.

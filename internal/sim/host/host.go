@@ -67,7 +67,8 @@ type Host struct {
 	cues    []cue           // those still to play
 	outbox  outbox
 	pipe    actor.Pipe
-	grant   record.Grant
+	grant   record.Grant // reused, since a record escapes
+	brake   record.Brake
 
 	now      time.Duration
 	tick     time.Duration
