@@ -5,14 +5,14 @@ import (
 	"time"
 )
 
-// BenchmarkLoss reports what each case loses, over three seeds, with learnt curves and with the two yardsticks.
+// BenchmarkLoss reports what each case loses, over three seeds, as a leader, as a follower and with the two yardsticks.
 // Run it with -benchtime 1x.
 func BenchmarkLoss(b *testing.B) {
 	const seeds = 3
 	methods := []struct {
 		name string
 		method
-	}{{"learnt", learnt}, {"known", known}, {"ideal", ideal}}
+	}{{"learnt", learnt}, {"skimmed", skimmed}, {"known", known}, {"ideal", ideal}}
 	for _, m := range methods {
 		for _, c := range cases {
 			b.Run(m.name+"/"+c.name, func(b *testing.B) {

@@ -16,6 +16,12 @@ const (
 	// its pool has meanwhile learnt how to read them. Learners differ, so that they do not all do it at once.
 	rereadAfter, rereadStagger = 24, 8
 
+	// One more sample at the same rate hardly changes a curve, unless it is a surprise or they have added up.
+	surprisingNoise, surprisingChange = 3, 0.1
+	unsurprisedSamples                = 8
+
+	longestSkim = 3 * time.Second
+
 	// demandSign is the chance that the scene has changed when the demand has, after holding for demandRest samples.
 	// A demand that never rests says nothing.
 	demandSign, demandRest = 0.8, 4
@@ -24,18 +30,19 @@ const (
 // Learner learns one camera's curve. It weighs hypotheses of several shapes by Bayes' rule, and at every sample allows
 // that the scene has just changed.
 type Learner struct {
-	pool        *Pool
+	latest  time.Duration // the time of the newest sample
+	allowed time.Duration // when the camera will have a whole burst again
+	rates   [2]lease.Rate // of the newest samples, skimmed or not
+	doubt   float32       // the chance of a new scene that no sample has shown yet
+	noise   float32       // the camera's noise variance, as a multiple of the pool's
+
 	samples     int
-	revision    int
-	latest      time.Duration // the time of the newest sample
-	allowed     time.Duration // when the camera will have a whole burst again
-	doubt       float32       // the chance of a new scene that no sample has shown yet
-	noise       float32       // the camera's noise variance, as a multiple of the pool's
-	first       []reading     // kept until they have been read for the last time
-	rates       [2]lease.Rate // of the newest samples
-	reread      int
-	demandSince int // the count of samples when the demand last changed
-	belief      belief
+	demandSince int       // the count of samples when the demand last changed
+	reread      int       // and when the first are read for the last time
+	first       []reading // kept until then
+
+	pool   *Pool
+	belief belief
 }
 
 // reading is a sample as it came.
@@ -51,27 +58,41 @@ func (p *Pool) NewLearner() *Learner {
 	return &Learner{pool: p, doubt: 1, noise: 1, reread: rereadAfter + p.learners%rereadStagger}
 }
 
-// Observe takes a sample that was measured at the given time. It ignores nonsense, and samples beyond four a second.
-func (l *Learner) Observe(at time.Duration, rate lease.Rate, accuracy float64) {
+// Observe takes a sample that was measured at the given time, and reports whether the curve has changed enough to be
+// worth asking for again. It ignores nonsense, and samples beyond four a second.
+func (l *Learner) Observe(at time.Duration, rate lease.Rate, accuracy float64) (changed bool) {
 	if !(accuracy > leastAccuracy && accuracy < mostAccuracy) || rate <= 0 || !l.admit(at) {
-		return
+		return false
 	}
 	const shortestGap, longestGap = 0.01, 60
 	r := reading{min(max(rate, lease.Floor), lease.Ceiling), float32(accuracy),
 		clamp(float32((at - l.latest).Seconds()), shortestGap, longestGap)}
 	l.latest = max(l.latest, at)
 	l.samples++
-	l.revision++
 	l.remember(r)
+	repeated := l.repeats(r.rate)
+	l.rates = [2]lease.Rate{r.rate, l.rates[0]}
 
 	x, change := l.interpret(r)
 	news := l.belief.observe(&x, max(change, l.doubt), &l.pool.prior)
+	expected := repeated && l.doubt == 0 && news.noise < surprisingNoise && max(news.changes, -news.changes) < surprisingChange
 	if l.doubt > 0 {
 		news.changes = 0 // the pool counts only the changes that come unannounced
 	}
 	l.doubt = 0
-	l.pool.learn(at, lesson{&x, &l.belief, news, r.seconds, l.repeats(r.rate)})
+	l.pool.learn(at, lesson{&x, &l.belief, news, r.seconds, repeated})
 	l.learnNoise(news, change)
+	return !expected || l.samples%unsurprisedSamples == 0
+}
+
+// Skim is Observe at a third of the cost, for a replica that only has to be ready to take over. It passes over most
+// samples at the camera's present rate, which soon come again, and keeps those that show the rest of the curve.
+func (l *Learner) Skim(at time.Duration, rate lease.Rate, accuracy float64) (changed bool) {
+	if l.samples > l.reread && at-l.latest < longestSkim && l.repeats(rate) {
+		l.rates = [2]lease.Rate{rate, l.rates[0]}
+		return false
+	}
+	return l.Observe(at, rate, accuracy)
 }
 
 func (l *Learner) admit(at time.Duration) bool {
@@ -89,9 +110,7 @@ func (l *Learner) admit(at time.Duration) bool {
 // repeats reports whether a new sample's rate is near one of the two before it.
 func (l *Learner) repeats(rate lease.Rate) bool {
 	near := func(other lease.Rate) bool { return 8*max(other-rate, rate-other) < rate }
-	before := l.rates
-	l.rates = [2]lease.Rate{rate, before[0]}
-	return near(before[0]) || near(before[1])
+	return near(l.rates[0]) || near(l.rates[1])
 }
 
 // interpret returns a reading as a sample, and the chance that the scene changed just before it.
@@ -136,21 +155,12 @@ func (l *Learner) learnNoise(news history, change float32) {
 func (l *Learner) DemandChanged() {
 	if l.samples-l.demandSince >= demandRest {
 		l.doubt = max(l.doubt, demandSign)
-		l.revision++
 	}
 	l.demandSince = l.samples
 }
 
 // Samples counts the samples taken. With none, the curve is the group's typical one, or else a default.
 func (l *Learner) Samples() int { return l.samples }
-
-// Revision changes whenever Curve has changed enough to be worth asking for again.
-func (l *Learner) Revision() int {
-	if l.samples == 0 {
-		return -l.pool.refits
-	}
-	return l.revision
-}
 
 // Curve works out the expected accuracy at each rate.
 func (l *Learner) Curve() Curve {

@@ -31,6 +31,13 @@ func TestLearnerIsNearlyAsGoodAsBayesToldTheDistribution(t *testing.T) {
 	}
 }
 
+func TestFollowerThatSkimsStillKnowsTheCurves(t *testing.T) {
+	s := mixed(15, func(int, *group) {})
+	if got, led := s.run(skimmed, 9, time.Minute).lost, s.run(learnt, 9, time.Minute).lost; got > led+0.1 {
+		t.Errorf("lost %.3f%%, against %.3f%% as a leader", got, led)
+	}
+}
+
 // feed gives learners samples of a curve at random rates, two a second.
 type feed struct {
 	random *rand.Rand
@@ -89,7 +96,7 @@ func TestLoneCameraLearnsAnyShapeAndFollowsAChange(t *testing.T) {
 func TestCameraWithoutSamplesHasADefaultAndThenItsGroupsCurve(t *testing.T) {
 	pool := curve.NewPool()
 	l := pool.NewLearner()
-	first, revision := l.Curve().Accuracy, l.Revision()
+	first := l.Curve().Accuracy
 	for i := 1; i < curve.Points; i++ {
 		if first[i] <= first[i-1] || first[i] > 1 {
 			t.Fatalf("the default curve is %v", first)
@@ -97,8 +104,8 @@ func TestCameraWithoutSamplesHasADefaultAndThenItsGroupsCurve(t *testing.T) {
 	}
 	truth := hill(0.7, 2, 3)
 	newFeed().give(40, truth, learners(pool, 20)...)
-	if e := worstError(l, truth); !(e < 0.02) || l.Samples() != 0 || l.Revision() == revision {
-		t.Errorf("off by %.3f, with %d samples, at revision %d", e, l.Samples(), l.Revision())
+	if e := worstError(l, truth); !(e < 0.02) || l.Samples() != 0 {
+		t.Errorf("off by %.3f, with %d samples", e, l.Samples())
 	}
 }
 

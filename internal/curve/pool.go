@@ -34,7 +34,7 @@ type Pool struct {
 	history          history
 	seconds, samples float32 // that history covers
 
-	learners, refits      int
+	learners              int
 	taught, taughtAtRefit int // counts of samples
 	born, refitted        time.Duration
 }
@@ -60,7 +60,7 @@ func (p *Pool) learn(at time.Duration, l lesson) {
 		p.born, p.refitted = at, at
 	}
 	p.taught++
-	const longestVote = 2 // seconds; a camera that was silent has not believed anything all that time
+	const longestVote = 3 // seconds; a camera that was silent has not believed anything all that time
 	p.census.add(l.belief, min(l.seconds, longestVote))
 	p.history = p.history.plus(1, l.news)
 	p.seconds += l.seconds
@@ -108,7 +108,6 @@ func (p *Pool) age(now time.Duration) {
 }
 
 func (p *Pool) refit(censusSeconds float32) {
-	p.refits++
 	p.prior.refit(&p.census, censusSeconds)
 	p.changes = (max(p.history.changes, 0) + 1) / (p.seconds + assumedSceneSeconds)
 	p.wild = clamp((p.history.wild+assumedWild*assumedWildSamples)/(p.samples+assumedWildSamples), leastWild, mostWild)

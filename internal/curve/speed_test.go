@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/tidegate/internal/allocate"
+	"example.com/tidegate/internal/curve"
 	"example.com/tidegate/internal/lease"
 )
 
@@ -35,11 +36,11 @@ func BenchmarkSample(b *testing.B) {
 	}
 	for _, role := range []string{"follower", "leader"} {
 		b.Run(role, func(b *testing.B) {
-			var learners []learner
+			var learners []*curve.Learner
 			for range cameras / perPool {
-				newLearner := learnt(group{})
+				pool := curve.NewPool()
 				for range perPool {
-					learners = append(learners, newLearner(nil))
+					learners = append(learners, pool.NewLearner())
 				}
 			}
 			var table allocate.Table
@@ -47,8 +48,10 @@ func BenchmarkSample(b *testing.B) {
 			n := 0
 			next := func() {
 				slot, s := n%cameras, samples[n%len(samples)]
-				learners[slot].Observe(time.Duration(n)*(2*time.Second/3/cameras), s.rate, s.accuracy)
-				if role == "leader" {
+				now := time.Duration(n) * (2 * time.Second / 3 / cameras)
+				if role == "follower" {
+					learners[slot].Skim(now, s.rate, s.accuracy)
+				} else if learners[slot].Observe(now, s.rate, s.accuracy) {
 					table.Set(slot, allocate.Bid{Weight: 1, Max: lease.Ceiling, Curve: new(learners[slot].Curve())})
 				}
 				n++

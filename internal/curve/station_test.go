@@ -41,10 +41,9 @@ type station struct {
 }
 
 type learner interface {
-	Observe(at time.Duration, rate lease.Rate, accuracy float64)
+	Observe(at time.Duration, rate lease.Rate, accuracy float64) (changed bool)
 	DemandChanged()
 	Curve() curve.Curve
-	Revision() int
 }
 
 // method makes the learners of one group.
@@ -55,6 +54,18 @@ func learnt(group) func(*camera) learner {
 	return func(*camera) learner { return pool.NewLearner() }
 }
 
+// skimmed learns as a follower does, which bounds what a new leader loses in its first seconds.
+func skimmed(group) func(*camera) learner {
+	pool := curve.NewPool()
+	return func(*camera) learner { return follower{pool.NewLearner()} }
+}
+
+type follower struct{ *curve.Learner }
+
+func (f follower) Observe(at time.Duration, rate lease.Rate, accuracy float64) bool {
+	return f.Skim(at, rate, accuracy)
+}
+
 type camera struct {
 	group
 	learner
@@ -63,6 +74,7 @@ type camera struct {
 	offset       float64
 	most, rate   lease.Rate
 	sceneEnds    time.Duration
+	outdated     bool // the table has an old bid
 	phase        int
 	rates, worth []float64 // the corners of the weighted true curve's concave envelope
 }
@@ -76,6 +88,7 @@ func (c *camera) newScene(now time.Duration, draw func(*rand.Rand) shape) {
 	if c.sceneEvery > 0 {
 		c.sceneEnds = now + time.Duration(c.random.ExpFloat64()*float64(c.sceneEvery))
 	}
+	c.outdated = true
 	before := c.most
 	c.most = lease.Ceiling
 	if c.demand[0] > 0 {
@@ -105,7 +118,7 @@ func (c *camera) sample(now time.Duration, rate lease.Rate) {
 	if nonsense := c.random.Float64(); c.random.Float64() < c.wild {
 		accuracy = nonsense
 	}
-	c.Observe(now, rate, accuracy)
+	c.outdated = c.Observe(now, rate, accuracy) || c.outdated
 }
 
 func (c *camera) advance(tick int, surge bool) {
@@ -178,9 +191,9 @@ func (s station) run(method method, seed uint64, length time.Duration) outcome {
 	var earned, possible, idle, changed, granted float64
 	for tick := range int(length / epoch) {
 		for slot, c := range cameras {
-			revision := c.Revision()
 			c.advance(tick, tick == int(length/epoch/2))
-			if tick == 0 || c.Revision() != revision {
+			if c.outdated {
+				c.outdated = false
 				table.Set(slot, allocate.Bid{Weight: c.weight, Max: c.most, Curve: new(c.Curve())})
 			}
 		}

@@ -16,10 +16,9 @@ func known(group) func(*camera) learner {
 
 type seer struct{ camera *camera }
 
-func (seer) Observe(time.Duration, lease.Rate, float64) {}
-func (seer) DemandChanged()                             {}
-func (s seer) Revision() int                            { return int(s.camera.sceneEnds) }
-func (s seer) Curve() curve.Curve                       { return curve.Of(s.camera.truth) }
+func (seer) Observe(time.Duration, lease.Rate, float64) bool { return false }
+func (seer) DemandChanged()                                  {}
+func (s seer) Curve() curve.Curve                            { return curve.Of(s.camera.truth) }
 
 // ideal is Bayes' rule by brute force, told the group's distribution of scenes, how often they change, and the
 // camera's noise. No learner that sees only the samples does much better.
@@ -38,20 +37,19 @@ func ideal(g group) func(*camera) learner {
 
 type bayes struct {
 	group
-	scenes   []curve.Curve
-	odds     []float64
-	doubt    float64 // the chance of a new scene that is not yet in odds
-	last     time.Duration
-	revision int
+	scenes []curve.Curve
+	odds   []float64
+	doubt  float64 // the chance of a new scene that is not yet in odds
+	last   time.Duration
 }
 
-func (b *bayes) DemandChanged() { b.doubt, b.revision = 1, b.revision+1 }
+func (b *bayes) DemandChanged() { b.doubt = 1 }
 
 func (b *bayes) chance(scene int) float64 {
 	return (1-b.doubt)*b.odds[scene] + b.doubt/float64(len(b.odds))
 }
 
-func (b *bayes) Observe(at time.Duration, rate lease.Rate, accuracy float64) {
+func (b *bayes) Observe(at time.Duration, rate lease.Rate, accuracy float64) bool {
 	if b.sceneEvery > 0 && b.demand[0] == 0 {
 		b.doubt = min(1, b.doubt+float64(at-b.last)/float64(b.sceneEvery))
 	}
@@ -64,10 +62,9 @@ func (b *bayes) Observe(at time.Duration, rate lease.Rate, accuracy float64) {
 	for i := range b.odds {
 		b.odds[i] /= total
 	}
-	b.last, b.doubt, b.revision = at, 0, b.revision+1
+	b.last, b.doubt = at, 0
+	return true
 }
-
-func (b *bayes) Revision() int { return b.revision }
 
 func (b *bayes) Curve() curve.Curve {
 	mean := curve.Curve{Rates: curve.Rates}

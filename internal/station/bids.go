@@ -8,12 +8,16 @@ import (
 	"example.com/tidegate/internal/lease"
 )
 
+// A camera without samples borrows its group's curve, afresh once in this many entries.
+const borrowEntries = 32
+
 // bid is what bits are worth to a camera.
 type bid struct {
 	learner  *curve.Learner
 	incident bool         // as of the newest draft
 	placed   allocate.Bid // what the table has, less the curve
-	revision int          // of the table's curve
+	outdated bool         // the learner has a better curve than the table
+	sampled  bool         // it has had a sample
 }
 
 // weight is the camera's weight, with any incident's.
@@ -29,8 +33,20 @@ func (c *camera) takeDemand(demand lease.Rate) {
 	demand = min(max(demand, lease.Floor), lease.Ceiling)
 	if demand != c.demand && max(demand, c.demand) < lease.Ceiling {
 		c.bid.learner.DemandChanged()
+		c.bid.outdated = true
 	}
 	c.demand = demand
+}
+
+// takeSample learns from a sample. A follower learns enough to take over without a visible loss.
+func (s *Station) takeSample(at time.Duration, c *camera, rate lease.Rate, accuracy float64) {
+	learn := (*curve.Learner).Skim
+	if s.leading {
+		learn = (*curve.Learner).Observe
+	}
+	if learn(c.bid.learner, at, rate, accuracy) {
+		c.bid.outdated, c.bid.sampled = true, true
+	}
 }
 
 // placeBids brings the table up to date with what has changed since the last draft.
@@ -40,8 +56,9 @@ func (s *Station) placeBids(now time.Duration) {
 		if !c.silent(now) {
 			want = allocate.Bid{Weight: c.weight(c.bid.incident), Min: c.Min, Max: min(c.demand, c.Max)}
 		}
-		if revision := c.bid.learner.Revision(); want != c.bid.placed || revision != c.bid.revision {
-			c.bid.placed, c.bid.revision = want, revision
+		borrowAgain := !c.bid.sampled && (s.ledger.Entries+uint64(slot))%borrowEntries == 0
+		if want != c.bid.placed || c.bid.outdated || borrowAgain {
+			c.bid.placed, c.bid.outdated = want, false
 			s.table.Set(slot, allocate.Bid{Weight: want.Weight, Min: want.Min, Max: want.Max, Curve: new(c.bid.learner.Curve())})
 		}
 	}
@@ -51,7 +68,7 @@ func (s *Station) placeBids(now time.Duration) {
 func (s *Station) PostSample(now time.Duration, camera uint32, rate lease.Rate, accuracy float64) bool {
 	c := s.camera(camera)
 	if c != nil {
-		c.bid.learner.Observe(now, rate, accuracy)
+		s.takeSample(now, c, rate, accuracy)
 	}
 	return c != nil
 }

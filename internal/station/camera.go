@@ -88,7 +88,7 @@ func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, held
 	s.takeRequest(now, c, r.Incident)
 	if !s.shedding {
 		for _, sample := range r.Samples {
-			c.bid.learner.Observe(now-sample.Age, sample.Rate, sample.Accuracy)
+			s.takeSample(now-sample.Age, c, sample.Rate, sample.Accuracy)
 		}
 	}
 }

@@ -77,7 +77,7 @@ func (s *Station) enrol(now time.Duration) {
 			}
 		}
 		if c.bid.learner == nil || c.Group != entry.Group {
-			c.bid.learner = pools[entry.Group].NewLearner()
+			c.bid.learner, c.bid.sampled = pools[entry.Group].NewLearner(), false
 		}
 		c.Camera, c.slot, c.bid.placed = entry, slot, allocate.Bid{}
 		cameras[slot] = c
