@@ -71,7 +71,7 @@ func (s *story) finish() *story {
 	if !outcome.Report.Held() {
 		s.t.Fatal(outcome.Report.Examples)
 	}
-	s.summary = outcome.Result.Summary
+	s.summary = outcome.Summary
 	run, err := record.Open(s.store)
 	if err == nil {
 		err = run.Merge(run.StationLogs(1), s.keep)
@@ -124,7 +124,8 @@ func (s *story) demandLeased(at time.Duration, want int) {
 	}
 }
 
-func (s *story) demandFilled(at time.Duration, leastKbps int32) {
+func (s *story) demandFilled(at time.Duration) {
+	const leastKbps = 20400 // 85% of the link
 	s.t.Helper()
 	if kbps, _ := s.leased(at); kbps < leastKbps {
 		s.t.Errorf("at %s, %d kbit/s are leased, want at least %d", at, kbps, leastKbps)
