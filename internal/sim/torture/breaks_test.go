@@ -1,6 +1,6 @@
 //go:build e2e
 
-package torture_test
+package torture
 
 import (
 	"encoding/json"
@@ -64,25 +64,50 @@ var breaks = map[string]struct {
 	"the controllers swallow a request": {"incident broken.*no controller answered", []change{
 		{"internal/station/incident.go", "if incident.ID != r.id {", "if incident.ID == 3 {\nreturn\n}\nif incident.ID != r.id {"},
 	}},
+	"an old disk is believed": {"(reissue|sequence|capacity) broken", []change{
+		{"internal/replica/rejoin.go", "func (g *group) beginDoubt() {", "func (g *group) beginDoubt() {\nif !g.log.blank() {\ng.restartRaft()\nreturn\n}"},
+	}},
+	"the ledger clock allows for no drift": {"(capacity|reissue) broken", []change{
+		{"internal/ledger/clock.go", "lease.LessDrift(max(local-c.local, 0))", "max(local-c.local, lease.LessDrift(0))"},
+	}},
+	"a camera's clock bound ages too fast": {"reissue broken", []change{
+		{"internal/station/camera.go", "lease.LessDrift(lease.LessDrift(now-b.local))", "lease.LessDrift(now-b.local)"},
+	}},
+	"a grant is stamped when it is sent": {"reissue broken", []change{
+		{"internal/station/deliver.go", "c.boot, c.stamp,", "c.boot, c.clock.at(now),"},
+	}},
+	"a raise is judged by holdings alone": {"capacity broken.*raises camera", []change{
+		{"internal/ledger/ledger.go", "min(held, top(a.Ladder))", "held"},
+	}},
+	"a raise is judged by the previous entry alone": {"capacity broken.*raises camera", []change{
+		{"internal/ledger/ledger.go", "min(held, top(a.Ladder))", "top(a.Ladder)"},
+	}},
+	"a removed camera frees its leases": {"(capacity|reissue) broken", []change{
+		{"internal/ledger/apply.go", "if !kept[slot] {", "if !kept[slot] && false {"},
+	}},
+	"a grant for an earlier boot is applied": {"(sequence|reissue|rate) broken", []change{
+		{"camera/agent.go", " && a.arrived.Boot == boot", ""},
+	}},
 	"a wiped node votes": {"(reissue|sequence|capacity) broken", []change{
 		{"internal/replica/position.go", "uint64(random.Uint32())", "1"},
 		{"internal/replica/rejoin.go", "func (g *group) beginDoubt() {", "func (g *group) beginDoubt() {\nif g.log.blank() {\ng.restartRaft()\nreturn\n}"},
 	}},
 }
 
+// Only seeds that the unbroken product passes count.
 func TestTortureCatchesEachBreak(t *testing.T) {
-	const batch, mostSeeds = 50, 1000
+	const batch = 12
 	for name, mistake := range breaks {
 		t.Run(name, func(t *testing.T) {
 			program, caught := buildWith(t, mistake.changes), regexp.MustCompile(`seed \d+ failed:\n(  .*\n)*?  `+mistake.caught+".*")
-			for first := 1; first <= mostSeeds; first += batch {
+			for first := 1; first <= fixedSeeds; first += batch {
 				out, _ := exec.CommandContext(t.Context(), program, "torture", fmt.Sprint("--seeds=", batch), fmt.Sprint("--first=", first)).Output()
 				if found := caught.FindAll(out, -1); found != nil {
 					t.Logf("caught by %d of seeds %d to %d, such as %s", len(found), first, first+batch-1, found[0])
 					return
 				}
 			}
-			t.Errorf("%d seeds did not catch it", mostSeeds)
+			t.Errorf("%d seeds did not catch it", fixedSeeds)
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/tidegate/internal/controller"
 	"example.com/tidegate/internal/sim/scenario"
 )
 
@@ -25,6 +26,7 @@ type faultKind struct {
 
 var faultKinds = []faultKind{
 	{"kill", nodeEvent(scenario.Event{Do: scenario.Kill, Disk: scenario.DiskKeep})},
+	{"restart", restart},
 	{"empty_disk", loseDisk(emptyDisk)},
 	{"old_disk", loseDisk(oldDisk)},
 	{"corrupt_disk", loseDisk(corruptDisk)},
@@ -115,6 +117,17 @@ func (t *Trial) onNodes(f *fault, orAll bool, do func(g *game, node int)) {
 		}
 		struck()
 	}
+}
+
+// restart stops a node in good order, as an upgrade does, though not always for long enough to hand everything over.
+func restart(t *Trial, f *fault) bool {
+	notice := min(t.dice.length(ms, 300*ms), f.lasts/2)
+	downFor := f.lasts - notice
+	t.onNodes(f, true, func(g *game, node int) {
+		g.Call(node, func(_ time.Duration, core *controller.Core) { core.Replicas().Retire() })
+		g.At(g.Now()+notice, func() { g.Fleet.Kill(node, downFor) })
+	})
+	return true
 }
 
 func fullDisk(t *Trial, f *fault) bool {

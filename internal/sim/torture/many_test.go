@@ -4,8 +4,10 @@ package torture
 
 import "testing"
 
+const fixedSeeds = 600
+
 func TestAFixedSetOfSeedsPassesAndReachesEveryOverlap(t *testing.T) {
-	if missed := demandPasses(t, 1, 600).Missed(); len(missed) > 0 {
+	if missed := demandPasses(t, 1, fixedSeeds).Missed(); len(missed) > 0 {
 		t.Errorf("no seed overlapped %q", missed)
 	}
 }

@@ -31,6 +31,9 @@ type Trial struct {
 	faults   []fault
 	dice     dice
 
+	syncDelay time.Duration // of every disk, throughout
+	drifting  bool          // every clock is 500 ppm fast or slow
+
 	// spareDisks is how many more disks may be lost. Losing a majority's is outside the promises, unless recovered.
 	spareDisks   int
 	diskCopies   []time.Duration // when old disks are taken
@@ -42,6 +45,7 @@ type Trial struct {
 // Draw chooses a cluster, its load and its faults.
 func Draw(seed uint64) *Trial {
 	t := newTrial(seed)
+	t.drawHardware()
 	t.drawFaults()
 	t.add(scenario.Event{At: lastKillAt, Do: scenario.Kill, Disk: scenario.DiskKeep, Node: scenario.Node{Pick: scenario.PickLeader}})
 	t.add(scenario.Event{At: lastIncidentAt, Do: scenario.Incident, For: time.Second, Stations: t.allStations(), Cameras: 1})
@@ -120,6 +124,25 @@ func (t *Trial) drawCapacity(mbps float64) scenario.Profile {
 	return scenario.Profile{Points: points}
 }
 
+// drawHardware gives some clusters ordinary disks, which widen every window between proposing and committing, and
+// some the worst clocks allowed.
+func (t *Trial) drawHardware() {
+	d := t.dice
+	if d.chance(0.4) {
+		t.syncDelay = d.length(ms, 25*ms)
+		t.add(scenario.Event{Do: scenario.SlowDisk, For: 2 * trialEnd, Node: scenario.Node{Pick: scenario.PickAll}, Delay: t.syncDelay})
+	}
+	if t.drifting = d.chance(0.4); !t.drifting {
+		return
+	}
+	for node := range t.scenario.NodeNames() {
+		t.add(scenario.Event{Do: scenario.Clock, Node: scenario.Node{Pick: scenario.PickNamed, Index: node}, DriftPPM: new(oneOf(d, -500.0, 500))})
+	}
+	for station := range t.scenario.Stations {
+		t.add(scenario.Event{Do: scenario.Clock, Stations: []int{station}, DriftPPM: new(oneOf(d, -500.0, 500))})
+	}
+}
+
 // drawFaults bunches faults into a few storms, so that they overlap and follow each other closely. Each trial uses
 // only some of the kinds, so that those meet often.
 func (t *Trial) drawFaults() {
@@ -158,8 +181,8 @@ func (t *Trial) drawLoad(at time.Duration) {
 // Describe tells the trial's story.
 func (t *Trial) Describe(out io.Writer) {
 	s := t.scenario
-	fmt.Fprintf(out, "seed %d: %d replicas a station on nodes %v, relay %t\n", t.Seed, s.Controllers.Replicas, s.NodeNames(),
-		!s.Controllers.OnSite && !s.Controllers.NoRelay)
+	fmt.Fprintf(out, "seed %d: %d replicas a station on nodes %v, relays %t, syncs %s slower, worst drift %t\n", t.Seed,
+		s.Controllers.Replicas, s.NodeNames(), !s.Controllers.OnSite && !s.Controllers.NoRelay, t.syncDelay, t.drifting)
 	for _, station := range s.Stations {
 		link := station.Link
 		fmt.Fprintf(out, "  station %s: %d cameras, round trip %s, jitter %s, buffer %s, control loss %g, at most %g Mbps:",
