@@ -1,41 +1,24 @@
 package main
 
 import (
-	"context"
 	"fmt"
-	"io"
-	"path/filepath"
 
 	"example.com/tidegate/internal/config"
-	"example.com/tidegate/internal/directory"
 )
 
 func init() { register("renew", "Set up", "Issue new certificates for all nodes.", new(renewCommand)) }
 
-type renewCommand struct{ secretsFlags }
+type renewCommand struct {
+	Cluster string `help:"The directory that init wrote." default:"." type:"existingdir" placeholder:"DIR"`
+}
 
-func (c *renewCommand) Run(ctx context.Context) error {
-	// Expired certificates leave no majority, so one node's copy has to do.
-	secrets, data, err := c.snapshot(ctx, true)
-	if err != nil {
-		return err
+func (c *renewCommand) Run() error {
+	files, err := config.Renew(c.Cluster)
+	for _, file := range files {
+		fmt.Println("Wrote", file)
 	}
-	var state directory.State
-	if err := directory.Decode(data, &state); err != nil {
-		return err
+	if err == nil {
+		fmt.Println("Copy each over its node's. No restart is needed.")
 	}
-	var files []string
-	for _, node := range state.Cluster.Nodes {
-		dir := config.NodeDir(c.dir(), node.Name)
-		if err := config.WriteCertificate(dir, secrets.Authority, node); err != nil {
-			return err
-		}
-		files = append(files, filepath.Join(dir, config.CertificateFile))
-	}
-	return c.print(files, func(w io.Writer) {
-		for _, file := range files {
-			fmt.Fprintln(w, "Wrote", file)
-		}
-		fmt.Fprintln(w, "Copy each over its node's. No restart is needed.")
-	})
+	return err
 }

@@ -50,25 +50,30 @@ func NewAuthority(now time.Time) (Authority, error) {
 
 // Issue makes a node's certificate and key, in one PEM file so that both can be replaced in one step.
 func (a Authority) Issue(node directory.Node, now time.Time) ([]byte, error) {
-	signer, err := tls.X509KeyPair([]byte(a.Certificate), []byte(a.Key))
-	if err != nil {
-		return nil, fmt.Errorf("certificate authority: %w", err)
-	}
 	host, _, err := net.SplitHostPort(node.Peer)
 	if err != nil {
 		return nil, err
 	}
-	template := &x509.Certificate{
-		Subject: pkix.Name{CommonName: NodeIdentity(node.ID)}, DNSNames: []string{NodeIdentity(node.ID)},
+	names := &x509.Certificate{Subject: pkix.Name{CommonName: NodeIdentity(node.ID)}, DNSNames: []string{NodeIdentity(node.ID)}}
+	if ip := net.ParseIP(host); ip != nil {
+		names.IPAddresses = []net.IP{ip}
+	} else {
+		names.DNSNames = append(names.DNSNames, host)
+	}
+	return a.certify(names, now)
+}
+
+// certify makes a certificate and key for the names that another certificate has.
+func (a Authority) certify(names *x509.Certificate, now time.Time) ([]byte, error) {
+	signer, err := tls.X509KeyPair([]byte(a.Certificate), []byte(a.Key))
+	if err != nil {
+		return nil, fmt.Errorf("certificate authority: %w", err)
+	}
+	certificate, key, err := sign(&x509.Certificate{
+		Subject: names.Subject, DNSNames: names.DNSNames, IPAddresses: names.IPAddresses,
 		NotBefore: now.Add(-backdating), NotAfter: now.Add(certificateLife), KeyUsage: x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
-	}
-	if ip := net.ParseIP(host); ip != nil {
-		template.IPAddresses = []net.IP{ip}
-	} else {
-		template.DNSNames = append(template.DNSNames, host)
-	}
-	certificate, key, err := sign(template, &signer)
+	}, &signer)
 	return append(certificate, key...), err
 }
 

@@ -130,15 +130,10 @@ func WriteNode(dir string, secrets Secrets, state *directory.State, node directo
 			settings.Seeds = append(settings.Seeds, Seed{ID: id, Peer: member.Peer})
 		}
 	}
-	return errors.Join(Save(filepath.Join(dir, ControllerFile), settings), secrets.share(dir),
-		WriteCertificate(dir, secrets.Authority, node))
-}
-
-// WriteCertificate issues a node's certificate into its directory.
-func WriteCertificate(dir string, authority Authority, node directory.Node) error {
-	certificate, err := authority.Issue(node, time.Now())
+	certificate, err := secrets.Authority.Issue(node, time.Now())
 	if err != nil {
 		return fmt.Errorf("node %s: %w", node.Name, err)
 	}
-	return WriteFile(filepath.Join(dir, CertificateFile), certificate)
+	return errors.Join(Save(filepath.Join(dir, ControllerFile), settings), secrets.share(dir),
+		WriteFile(filepath.Join(dir, CertificateFile), certificate))
 }
