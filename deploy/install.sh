@@ -1,8 +1,8 @@
 #!/bin/sh
 # Installs or upgrades Tidegate on this machine, from an unpacked release. Run it as root.
 #
-#   install             the binary and the systemd units; restarts any Tidegate service that runs
-#   install DIRECTORY   also makes this machine the node whose directory that is, and starts it
+#   install.sh             the binary and the systemd units; restarts any Tidegate service that runs
+#   install.sh DIRECTORY   also makes this machine the node whose directory that is, and starts it
 #
 # DESTDIR, if set, is put before every path.
 set -eu
