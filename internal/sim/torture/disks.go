@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/tidegate/internal/sim/plan"
 	"example.com/tidegate/internal/sim/scenario"
 	"example.com/tidegate/internal/store"
 )
@@ -39,8 +40,14 @@ func (g *game) copyDisks(at time.Duration) {
 	}
 }
 
+// killWith spares the directory's last good disk, without which the cluster has to be restored from a backup.
 func (g *game) killWith(node int, downFor time.Duration, harm damage) {
 	g.Fleet.Kill(node, downFor)
+	members := g.Plan.Directory().Cluster.Members
+	if !slices.ContainsFunc(members, func(id uint32) bool { return id != plan.ID(node) && !g.damaged[id] }) {
+		return
+	}
+	g.damaged[plan.ID(node)] = true
 	harm.do(g, node)
 	g.Fleet.LostDisk(node)
 }

@@ -43,6 +43,7 @@ type game struct {
 	dice      dice
 	attacker  *attacker
 	disks     map[time.Duration][]*store.Memory // copies of every node's, by when they were taken
+	damaged   map[uint32]bool                   // nodes that have lost a disk
 	edits     []edit                            // all that were tried
 	confirmed []edit
 	drained   []uint32
@@ -54,7 +55,10 @@ func (g *game) fail(format string, args ...any) {
 
 // Play plays the trial and judges it. The nodes write to log, unless it is nil.
 func (t *Trial) Play(records record.Store, log slog.Handler) Result {
-	g := &game{result: Result{Seed: t.Seed}, dice: dice{rand.New(rand.NewPCG(t.Seed, 1))}, disks: map[time.Duration][]*store.Memory{}}
+	g := &game{
+		result: Result{Seed: t.Seed}, dice: dice{rand.New(rand.NewPCG(t.Seed, 1))},
+		disks: map[time.Duration][]*store.Memory{}, damaged: map[uint32]bool{},
+	}
 	err := g.play(t, records, log)
 	if err == nil {
 		g.result.Report, err = check.Run(records)

@@ -75,9 +75,7 @@ func (g *game) demandDrained() {
 // loseMajority wipes most of a station's replicas. The operator orders a recovery soon after they are back, whatever
 // else is going on, and again once all has healed.
 func loseMajority(t *Trial, f *fault) bool {
-	// With other lost disks it may take all of a station's, but some node must keep the inventory, or it takes a backup.
-	nodes := t.scenario.Controllers
-	if t.majorityLost || t.spareDisks < nodes.Replicas/2 && (nodes.OnSite || nodes.Nodes == nodes.Replicas) {
+	if t.majorityLost {
 		return false
 	}
 	d := t.dice
