@@ -85,7 +85,6 @@ func (a *Agent) takeGrant(now time.Duration, from netip.AddrPort, grant *Grant) 
 	}
 	if applied {
 		a.reporter.fed(now)
-		a.reporter.starvedAt = max(a.reporter.starvedAt, grant.TopRateEnds()-120*time.Millisecond)
 		a.routes.fed(now, from)
 		a.answer(now, Answer{Request: grant.Request, Granted: true, Heading: grant.Heading})
 	}

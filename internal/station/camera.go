@@ -38,7 +38,6 @@ type camera struct {
 	stamp     time.Duration // its clock bound when the entry in flight was stamped
 	stampBoot uint64        // the boot of stamp, or 0 for no grant
 
-	told    wire.Grant // the last that it was sent
 	service service
 	bid     bid
 	pause   pause

@@ -34,20 +34,8 @@ func (s *Station) sendGrants(now time.Duration, levels lease.Ladder) {
 		if incident := account.Incident; incident.Boot == c.boot && l.Time < incident.Until {
 			grant.Request, grant.Heading = incident.Request, c.request.heading
 		}
-		if c.route.Relayed || c.needs(&grant) {
-			c.told = grant
-			s.send(c.route, grant.Append(s.datagram[:0], &c.key))
-		}
+		s.send(c.route, grant.Append(s.datagram[:0], &c.key))
 	}
-}
-
-// needs reports whether a camera must have this grant, or can go on under the last one that it was sent.
-func (c *camera) needs(grant *wire.Grant) bool {
-	told := &c.told
-	change := grant.Ladder[0] - told.Ladder[0]
-	return grant.Boot != told.Boot || change < 0 || change > told.Ladder[0]/50 || grant.Request != told.Request ||
-		grant.Limit != 0 || told.Limit != 0 || grant.Pause || told.Pause || c.service.starved ||
-		grant.Stamp+2*Epoch > told.TopRateEnds()
 }
 
 // sendBrakes limits the station, or with 0 releases it. That only lowers rates, so it needs no entry.

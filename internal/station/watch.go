@@ -59,7 +59,7 @@ func (s *Station) watchService(now time.Duration, c *camera, from wire.Route, st
 	if !w.anyHeard {
 		w.anyHeard, w.firstHeard = true, now
 	}
-	if s.leading && c.route.Relayed && starved && !c.service.starved && c.newest.Term == s.ledger.Seq.Term && w.steady(now) && sent > w.steadySince+serveWithin {
+	if s.leading && starved && !c.service.starved && c.newest.Term == s.ledger.Seq.Term && w.steady(now) && sent > w.steadySince+serveWithin {
 		s.epoch.noteLostGrant(now, len(s.cameras))
 	}
 	if from != c.service.route || now-c.heard > overdue {

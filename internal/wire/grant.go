@@ -23,16 +23,6 @@ type Grant struct {
 	Heading lease.Rate // with a Request: the rate that the camera is heading for
 }
 
-// TopRateEnds is when expiry first lowers the camera's rate.
-func (m *Grant) TopRateEnds() (ends time.Duration) {
-	for rung, rate := range m.Ladder {
-		if rate == m.Ladder[0] {
-			ends = m.Stamp + m.Lives[rung]
-		}
-	}
-	return ends
-}
-
 // Append appends the sealed datagram.
 func (m *Grant) Append(dst []byte, key *Key) []byte {
 	out := appendTime(appendID(key.begin(dst, KindGrant), m.Boot), m.Stamp)
