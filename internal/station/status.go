@@ -150,7 +150,7 @@ func (c *CameraStatus) why(rung int) Why {
 		return WhyLapsed
 	case c.Rate == 0:
 		return WhyPaused
-	case c.Rate < c.Granted:
+	case c.Rate < c.Granted-c.Granted/20: // less is the estimator's everyday trimming
 		return WhyBrake
 	case c.Rate >= c.Max:
 		return WhyMax

@@ -17,7 +17,7 @@ type notice struct {
 
 // carry takes a video packet through the queue to the far end, which scores it ahead of time. Only what others learn
 // of it waits for the clock.
-func (l *Link) carry(p *video.Packet) {
+func (l *Link) carry(now time.Duration, p *video.Packet) {
 	start := l.config.Start
 	l.config.Log.Packet(p.Sent, uint32(p.Camera)+1, int(p.Size))
 	if p.Flags&video.First != 0 {
@@ -27,10 +27,16 @@ func (l *Link) carry(p *video.Packet) {
 	l.indexInFrame[p.Camera]++
 
 	l.watermark = max(l.watermark, p.Sent-start)
-	left, fits := l.enqueue(int(p.Size), false)
-	if !fits {
-		return
+	if l.crossings != nil {
+		l.crossings.crossVideo(now, *p, index)
+	} else if left, fits := l.enqueue(int(p.Size), false); fits {
+		l.arrive(p, index, left)
 	}
+}
+
+// arrive takes a packet that has left the queue, and is the one at index in its frame.
+func (l *Link) arrive(p *video.Packet, index int, left time.Duration) {
+	start := l.config.Start
 	arrived := l.up.arrival(left)
 	askForKey := l.tally.Arrive(arrived, &score.Packet{
 		Camera: int(p.Camera), Frame: p.Frame, Index: index, Last: p.Flags&video.Last != 0, Key: p.Flags&video.Key != 0,

@@ -111,14 +111,20 @@ func (g *gateway) fromOutside(now time.Duration, node, to netip.AddrPort, payloa
 }
 
 func (g *gateway) sendUp(now time.Duration, d datagram) {
-	left := now
-	if now >= 0 {
-		var fits bool
-		if left, fits = g.link.enqueue(len(d.payload)+headerBytes, true); !fits {
-			return
+	switch bytes := len(d.payload) + headerBytes; {
+	case now < 0:
+		g.leaveQueue(now, now, d)
+	case g.link.crossings != nil:
+		kept := datagram{from: d.from, to: d.to, payload: slices.Clone(d.payload)}
+		g.link.crossings.cross(now, bytes, true, func(left time.Duration) { g.leaveQueue(now, left, kept) })
+	default:
+		if left, fits := g.link.enqueue(bytes, true); fits {
+			g.leaveQueue(now, left+now-g.link.watermark, d)
 		}
-		left += now - g.link.watermark
 	}
+}
+
+func (g *gateway) leaveQueue(now, left time.Duration, d datagram) {
 	if !g.link.lost() {
 		g.hold(&g.up, now, g.upPath.arrival(left), d)
 	}

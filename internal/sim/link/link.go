@@ -38,7 +38,8 @@ type Config struct {
 	MeterInside []netip.AddrPort // where the meter does, if they are on site
 	OutsideIP   netip.Addr       // where nodes reach cameras
 
-	Log *record.Writer // may be nil; Close closes it
+	Log       *record.Writer // may be nil; Close closes it
+	RealQueue RealQueue      // nil emulates the queue
 }
 
 // Link is the actor.
@@ -48,6 +49,7 @@ type Link struct {
 	random *rand.Rand
 
 	queue     queue
+	crossings *crossings    // in its place, if the queue is real
 	watermark time.Duration // the queue has seen all video sent before this
 	up, down  path
 
@@ -87,6 +89,11 @@ func New(network actor.Network, config Config) (*Link, error) {
 			return nil, fmt.Errorf("link of %s: %w", truth.Name, err)
 		}
 	}
+	if config.RealQueue != nil {
+		if l.crossings, err = newCrossings(network, l); err != nil {
+			return nil, fmt.Errorf("link of %s: %w", truth.Name, err)
+		}
+	}
 	if l.gateway, err = newGateway(network, l); err != nil {
 		return nil, fmt.Errorf("link of %s: %w", truth.Name, err)
 	}
@@ -114,14 +121,14 @@ func (l *Link) Close() (score.LinkTally, error) {
 func (l *Link) onSite() bool { return l.config.Truth.Scenario.Controllers.OnSite }
 
 func (l *Link) receiveVideo(now time.Duration, message []byte) {
+	now -= l.config.Start
 	batch := video.Batch(message)
 	var packet video.Packet
 	for i := range batch.Len() {
 		batch.Read(i, &packet)
-		l.carry(&packet)
+		l.carry(now, &packet)
 	}
 	l.watermark = max(l.watermark, batch.Watermark()-l.config.Start)
-	now -= l.config.Start
 	l.feedMeter(min(now, l.watermark+l.up.delay))
 	l.sendNotices(now)
 	if l.watermark >= l.period.end {
@@ -132,19 +139,24 @@ func (l *Link) receiveVideo(now time.Duration, message []byte) {
 // enqueue offers a packet to the queue at the watermark, and returns when it has left.
 func (l *Link) enqueue(bytes int, control bool) (left time.Duration, fits bool) {
 	wait, left, fits := l.queue.join(l.watermark, bytes)
-	l.period.offered++
-	if !fits {
-		l.period.dropped++
-		l.tally.Overflowed(l.watermark)
-		return 0, false
-	}
 	// A link that never comes back leaves a wait that ends with the run.
 	if left >= horizon {
 		wait = min(wait, max(l.config.Truth.Scenario.End()-l.watermark, 0))
 	}
-	l.period.longestWait = max(l.period.longestWait, left-l.watermark)
-	l.tally.Queued(l.watermark, wait, bytes, control)
-	return left, left < horizon
+	l.account(l.watermark, wait, left, bytes, control, fits)
+	return left, fits && left < horizon
+}
+
+// account notes how a packet that was offered to the queue at a time fared.
+func (l *Link) account(offered, wait, left time.Duration, bytes int, control, fits bool) {
+	l.period.offered++
+	if !fits {
+		l.period.dropped++
+		l.tally.Overflowed(offered)
+		return
+	}
+	l.period.longestWait = max(l.period.longestWait, left-offered)
+	l.tally.Queued(offered, wait, bytes, control)
 }
 
 // lost draws whether the link loses a datagram that is not video.

@@ -11,6 +11,7 @@ import (
 	"example.com/tidegate/internal/sim/host"
 	"example.com/tidegate/internal/sim/link"
 	"example.com/tidegate/internal/sim/peer"
+	"example.com/tidegate/internal/sim/scenario"
 	"example.com/tidegate/internal/sim/score"
 	"example.com/tidegate/internal/sim/world"
 )
@@ -36,6 +37,8 @@ type Parts struct {
 	Origin     time.Duration // the driver's time at which the run starts
 	Machine    record.Machine
 	PipePrefix string // tells this run's pipes from another's
+	// KernelQueue is nil for a driver that has no real network.
+	KernelQueue func(*scenario.Link) link.RealQueue
 }
 
 // End is how long the parts run.
@@ -132,6 +135,12 @@ func (p Parts) lan(truth *world.Station) host.Config {
 func (p Parts) NewLink(network actor.Network, truth *world.Station) (Link, error) {
 	i := truth.Index
 	config := link.Config{Start: p.Origin, Truth: truth, VideoPipe: p.videoPipe(i), Receipts: p.Policy == GCC}
+	if truth.Link.KernelQueue {
+		if p.KernelQueue == nil || len(truth.Link.CrossTraffic.Points) > 0 {
+			return nil, fmt.Errorf("%s: queue: kernel needs real processes, and a link without cross_traffic", truth.Name)
+		}
+		config.RealQueue = p.KernelQueue(truth.Link)
+	}
 	if p.Policy != Tidegate {
 		return link.New(network, config)
 	}

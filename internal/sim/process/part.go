@@ -13,9 +13,11 @@ import (
 	"example.com/tidegate/internal/actor"
 	"example.com/tidegate/internal/eventloop"
 	"example.com/tidegate/internal/record"
+	"example.com/tidegate/internal/sim/link"
 	"example.com/tidegate/internal/sim/plan"
 	"example.com/tidegate/internal/sim/scenario"
 	"example.com/tidegate/internal/sim/score"
+	"example.com/tidegate/internal/sim/tbf"
 	"example.com/tidegate/internal/sim/world"
 )
 
@@ -90,6 +92,9 @@ func (f *Folder) RunPart(ctx context.Context, part Part, statusOut io.Writer) er
 		return err
 	}
 	parts := plan.Parts{Plan: f.Plan, Origin: origin, Machine: record.Machine{Store: f.records(), Name: part.Machine}, PipePrefix: f.Dir}
+	ctx, fail := context.WithCancelCause(ctx)
+	defer fail(nil)
+	parts.KernelQueue = func(script *scenario.Link) link.RealQueue { return tbf.For(ctx, script, origin, fail) }
 	switch part.Kind {
 	case Cameras:
 		return runStations(ctx, f, part.Kind, parts, truths, parts.NewHost, status)

@@ -79,6 +79,7 @@ func readLink(m *mapping) (link Link, stagger time.Duration) {
 		Jitter:       m.get("jitter").duration(time.Millisecond, 0, 10*time.Second),
 		ControlLoss:  m.get("control_loss").number(0.001, 0, 1),
 		Buffer:       m.get("buffer").duration(100*time.Millisecond, time.Millisecond, time.Minute),
+		KernelQueue:  m.get("queue").choice("emulated", "kernel") == "kernel",
 	}
 	stagger = m.get("stagger").duration(0, 0, maxDuration)
 	capacity, trace, traceRange := m.get("capacity"), m.get("trace"), m.get("trace_range")

@@ -52,6 +52,7 @@ type Link struct {
 	Jitter       time.Duration
 	ControlLoss  float64
 	Buffer       time.Duration // the queue holds this long at Max
+	KernelQueue  bool          // every byte is really sent, through the kernel's queue
 }
 
 // Group is a number of like cameras.
