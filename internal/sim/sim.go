@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"example.com/tidegate/internal/record"
-	"example.com/tidegate/internal/sim/gcc"
 	"example.com/tidegate/internal/sim/plan"
 	"example.com/tidegate/internal/sim/process"
 	"example.com/tidegate/internal/sim/report"
@@ -39,18 +38,15 @@ type Options struct {
 }
 
 // Run plays, checks and scores a scenario. A broken promise is not an error: see Outcome.Report.
-func Run(ctx context.Context, options Options) (outcome *plan.Outcome, err error) {
+func Run(ctx context.Context, options Options) (*plan.Outcome, error) {
 	if options.Progress == nil {
 		options.Progress = func(time.Duration) {}
 	}
-	switch {
-	case !options.Virtual:
-		outcome, err = runProcesses(ctx, options)
-	case options.Policy == plan.GCC:
-		gcc.InVirtualTime(func() { outcome, err = runVirtual(ctx, options) })
-	default:
-		outcome, err = runVirtual(ctx, options)
+	run := runProcesses
+	if options.Virtual {
+		run = runVirtual
 	}
+	outcome, err := run(ctx, options)
 	if err != nil || options.Out == "" {
 		return outcome, err
 	}
