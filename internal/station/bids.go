@@ -11,6 +11,10 @@ import (
 // A camera without samples borrows its group's curve, afresh once in this many entries.
 const borrowEntries = 32
 
+// An encoder's target dips below the grant now and then, and just below a corner of its curve a camera loses far more
+// than it wastes just above. So a sample is taken to need one part in marginDivisor more than it had.
+const marginDivisor = 128
+
 // bid is what bits are worth to a camera.
 type bid struct {
 	learner  *curve.Learner
@@ -44,7 +48,7 @@ func (s *Station) takeSample(at time.Duration, c *camera, rate lease.Rate, accur
 	if s.leading {
 		learn = (*curve.Learner).Observe
 	}
-	if learn(c.bid.learner, at, rate, accuracy) {
+	if learn(c.bid.learner, at, rate+min(rate, lease.Ceiling)/marginDivisor, accuracy) {
 		c.bid.outdated, c.bid.sampled = true, true
 	}
 }
