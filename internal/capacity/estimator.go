@@ -58,7 +58,9 @@ type Estimator struct {
 }
 
 // New returns an estimator that knows nothing yet. Call Offer before Advise.
-func New() *Estimator { return &Estimator{usage: usage{share: 1, quick: 1}} }
+func New() *Estimator {
+	return &Estimator{usage: usage{share: 1, quick: 1}, fallback: fallback{roundTrip: longestRoundTrip}}
+}
 
 // Meter takes the body of an authenticated datagram from the station's meter. Stale and malformed ones change nothing.
 // Call Advise afterwards, since the advice may have become urgent.
@@ -82,10 +84,10 @@ func (e *Estimator) Meter(now time.Duration, body []byte) {
 	e.pausing = short && e.pausing || swamped && now-e.swampedSince >= pausePatience
 }
 
-// ReportDelay takes how much longer a camera's report took than the quickest of its recent ones. That stands in for
-// a silent meter, where reports cross the uplink.
-func (e *Estimator) ReportDelay(now, aboveMin time.Duration) {
-	delay, ended := e.fallback.sample(now, aboveMin)
+// CameraReport takes the time at which a camera's report arrived, less the time on the camera's clock at which it
+// was sent. That stands in for a silent meter, where reports cross the uplink.
+func (e *Estimator) CameraReport(now time.Duration, camera *Transit, apparent time.Duration) {
+	delay, ended := e.fallback.sample(now, camera, apparent)
 	switch {
 	case !ended || e.fallback.capacity == 0:
 	case e.silent(now):
@@ -107,9 +109,9 @@ func (e *Estimator) Offer(now time.Duration, load Load) {
 	}
 }
 
-// RoundTrip takes the time that a camera took to answer, which shows whether this node stands at the station.
+// RoundTrip takes the time that a camera took to answer, which shows how far the station is.
 func (e *Estimator) RoundTrip(d time.Duration) {
-	e.fallback.onSite = e.fallback.onSite || d < lanRoundTrip
+	e.fallback.roundTrip = min(e.fallback.roundTrip, d)
 }
 
 // Follow tells a follower's estimator what the leader decided, with each entry that it applies.

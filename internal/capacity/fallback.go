@@ -7,8 +7,10 @@ import (
 const (
 	// fallbackRound is the least time over which the delays of cameras' reports are averaged.
 	fallbackRound = 20 * time.Millisecond
-	// fallbackLag is a guess at how long an allowance takes to show in those delays, queue aside.
-	fallbackLag = 40 * time.Millisecond
+	// transitGain is the share of its error by which each report corrects its camera's offset, which follows drift.
+	transitGain = 16
+	// longestRoundTrip is taken for the round trip until a shorter one is seen.
+	longestRoundTrip = 100 * time.Millisecond
 	// lanRoundTrip is more than a round trip takes within a station.
 	lanRoundTrip = 1500 * time.Microsecond
 )
@@ -24,14 +26,23 @@ type fallback struct {
 	metered    bool          // from a meter
 	meterQueue time.Duration // as last reported
 	base       time.Duration // the delay of reports when no queue stands
-	onSite     bool          // reports do not cross the uplink
+	roundTrip  time.Duration // the shortest seen
 
-	sum       time.Duration
+	delay     time.Duration // of the last round, plus an unknown offset
+	sum       time.Duration // of this round's differences from that
 	count     int
 	roundFrom time.Duration
 	sentUntil time.Duration // the time of the last round, less its delay
 	allowed   [32]allowance // by round
 	rounds    int
+}
+
+// Transit places one boot of a camera's clock on the scale of delay that all its station's reports share.
+// The zero Transit is not placed yet.
+type Transit struct {
+	offset time.Duration
+	strays int8 // reports in a row that did not fit
+	placed bool
 }
 
 type allowance struct {
@@ -44,15 +55,28 @@ func (f *fallback) yield(capacity float64, queue time.Duration) {
 	f.tracker, f.capacity, f.metered, f.meterQueue = nil, capacity, true, queue
 }
 
-// sample takes a report's delay, and returns the mean if that ends a round.
-func (f *fallback) sample(now, aboveMin time.Duration) (mean time.Duration, ended bool) {
-	f.sum += min(max(aboveMin, 0), time.Second)
+// sample takes a report's apparent delay, and returns the mean delay if that ends a round.
+func (f *fallback) sample(now time.Duration, camera *Transit, apparent time.Duration) (mean time.Duration, ended bool) {
+	if !camera.placed {
+		*camera = Transit{placed: true, offset: apparent - f.delay}
+	}
+	// A queue moves no faster than time passes. A report that says otherwise was held up on its own.
+	reach := now - f.roundFrom + fallbackRound
+	change := apparent - camera.offset - f.delay
+	if change.Abs() > 2*reach {
+		if camera.strays++; camera.strays > 2 {
+			camera.placed = false
+		}
+		return 0, false
+	}
+	camera.offset, camera.strays = camera.offset+change/transitGain, 0
+	f.sum += change
 	if f.count++; now-f.roundFrom < fallbackRound {
 		return 0, false
 	}
-	mean = f.sum / time.Duration(f.count)
+	f.delay += f.sum / time.Duration(f.count)
 	f.sum, f.count, f.roundFrom = 0, 0, now
-	return mean, true
+	return f.delay, true
 }
 
 // watch learns from a round while the meter reports.
@@ -68,10 +92,10 @@ func (f *fallback) track(now, delay time.Duration, allowed float64) {
 	f.allowed[f.rounds%len(f.allowed)] = allowance{now, allowed}
 	f.rounds++
 	sentAt := now - delay
-	bytes := f.allowedAt(sentAt-fallbackLag) * (sentAt - f.sentUntil).Seconds() * 1000 / 8
+	bytes := f.allowedAt(now-(delay-f.base)-f.roundTrip) * (sentAt - f.sentUntil).Seconds() * 1000 / 8
 	f.sentUntil = sentAt
 	if report, _ := f.tracker.Read(now, Reading{Packets: 1, Bytes: int(bytes), Last: now, Delay: delay}); report.Want > 0 {
-		f.report = report
+		f.report, f.base = report, delay-report.Queue
 	}
 }
 
@@ -92,7 +116,7 @@ func (f *fallback) advise() (capacity, want float64) {
 	if f.tracker != nil {
 		capacity, want = float64(f.report.Capacity), float64(f.report.Want)
 	}
-	if f.metered && f.onSite {
+	if f.metered && f.roundTrip < lanRoundTrip {
 		const margin = 0.99
 		return min(capacity, margin*f.capacity), min(want, margin*f.capacity)
 	}

@@ -20,10 +20,17 @@ const (
 	historyLength = 256 // readings
 	// jitterSpan is about the least time in which a path's delay swings through its whole range.
 	jitterSpan = 0.020
+	// mostNoise bounds what is put down to jitter.
+	mostNoise = 0.060
+	// noisePerSpeed is the most noise, for each kbit/s, at which a speed is believed. On a slow link, jitter changes
+	// while its few packets are timed.
+	noisePerSpeed = 0.010 / 15000
 	// shortestWindow keeps a chance burst from passing for a rate.
 	shortestWindow = 0.003
 	// leastShare bounds what is put down to others' traffic, in case the spacing comes from a faster hop.
 	leastShare = 0.35
+	// kbitPerSpeed is how much may arrive for each reading that shows a speed, on a link with few packets.
+	kbitPerSpeed = 250
 	// swingSpan is about the time that steering takes to answer a change.
 	swingSpan = 0.250
 	// leastError is the share by which any measured rate may be off.
@@ -44,6 +51,7 @@ type history struct {
 	count  int
 	// noise is about the range of the path's jitter. Bursts of a few large senders and a restless link add to it.
 	noise float64
+	bends int // measured so far
 	// swing is how far the delay usually moves in swingSpan. It is a median, so rare drops do not count.
 	swing float64
 }
@@ -75,7 +83,7 @@ func (h *history) add(r Reading) {
 	p.kbit += kbit
 	p.lostKbit += kbit / float64(r.Packets) * float64(r.Lost)
 	p.delaySum += p.delay
-	if r.Speed > 0 {
+	if r.Speed*noisePerSpeed > h.noise {
 		p.speedSum += r.Speed
 		p.speedCount++
 	}
@@ -94,10 +102,10 @@ func (h *history) measureNoise() {
 	}
 	const rangePerBend, memory = 2.1, 300 // the first is right for uniform jitter
 	bend := rangePerBend * h.bend(n)
-	if h.count > memory/4 {
+	if h.bends++; h.bends > memory/4 {
 		bend = min(bend, 3*h.noise+0.001)
 	}
-	h.noise += (bend - h.noise) / float64(min(h.count-2*n, memory))
+	h.noise += (min(bend, mostNoise) - h.noise) / float64(min(h.bends, memory))
 }
 
 // bend is how far the latest delay is from the line through those n and 2n readings ago.
@@ -144,7 +152,7 @@ func (h *history) last(n int) window {
 		span: span, arrived: (to.kbit - from.kbit) / span, lost: (to.lostKbit - from.lostKbit) / span,
 		delay: (to.delaySum - from.delaySum) / float64(n), rise: to.delay - from.delay,
 	}
-	if count := to.speedCount - from.speedCount; 3*count >= float64(n) {
+	if count := to.speedCount - from.speedCount; count > 0 && (3*count >= float64(n) || count*kbitPerSpeed >= to.kbit-from.kbit) {
 		w.speed = (to.speedSum - from.speedSum) / count
 	}
 	return w

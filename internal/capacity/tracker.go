@@ -42,15 +42,15 @@ type Tracker struct {
 	belief
 	speed      measure // of the wire, from the packets' spacing; its rate is 0 if unknown
 	plan       float64 // the capacity, smoothed
-	buffer     float64 // the queue at which packets were last dropped
 	arriving   float64
 	proven     float64 // the most that has arrived, fading
 	emptySince float64 // when a queue last stood
-	randomLoss float64 // the share of packets lost with no queue
+	losses     losses
 
-	scare   scare
-	sounder sounder
-	told    Report
+	scare     scare
+	sounding  *sounding // nil between them
+	soundings soundings
+	told      Report
 }
 
 // belief is what the link is taken to carry.
@@ -68,26 +68,26 @@ type scare struct {
 
 // NewTracker returns a tracker for one run of a meter.
 func NewTracker(run uint64) *Tracker {
-	return &Tracker{told: Report{Run: run}, base: math.Inf(1), buffer: math.Inf(1), sounder: sounder{rest: shortestRest, provenBase: math.Inf(1)}}
+	return &Tracker{told: Report{Run: run}, base: math.Inf(1), losses: losses{buffer: math.Inf(1)}, soundings: soundings{rest: shortestRest, provenBase: math.Inf(1)}}
 }
 
 // inherit starts from what another tracker found.
 func (t *Tracker) inherit(capacity float64, base time.Duration) {
 	t.capacity, t.plan, t.proven, t.base = capacity, capacity, capacity, base.Seconds()
-	t.sounder.believed = t.belief
+	t.soundings.believed = t.belief
 }
 
 // Interrupt notes that the link was not watched for a while.
 func (t *Tracker) Interrupt() {
 	t.history.count, t.queued = 0, 0
-	t.sounder.active = false
+	t.sounding = nil
 }
 
 // Read takes the reading that ends at now, and returns a report if one is due.
 func (t *Tracker) Read(now time.Duration, r Reading) (Report, bool) {
 	t.now = now.Seconds()
 	if t.history.count == 0 {
-		t.emptySince, t.sounder.ended, t.sounder.confirmed = t.now, t.now, t.now
+		t.emptySince, t.soundings.ended, t.soundings.confirmed = t.now, t.now, t.now
 	}
 	if r.Packets > 0 {
 		t.history.add(r)
@@ -120,22 +120,19 @@ func (t *Tracker) update() {
 	}
 	surely := lately.arrived * (1 - 0.3*h.noise/lately.span)
 	t.proven = max(t.proven*0.99995, surely)
-	if t.queued > 0 && !t.sounder.active {
+	if t.queued > 0 && t.sounding == nil {
 		t.followArrivals()
 	} else {
 		t.followSpeed()
 		t.raiseTo(surely)
 	}
-	if t.queued == 0 {
-		t.randomLoss += (lately.lost/lately.arrived - t.randomLoss) / 200
+	if t.losses.watch(t.now, lately, t.queue, t.queued > 0) {
+		t.base -= t.margin() // what was taken for the base delay includes a full buffer
 	}
-	if t.queued > 0 || t.sounder.active {
+	if t.pressed() || t.sounding != nil {
 		t.emptySince = t.now
 	}
 	t.forgetScare(lately)
-	if t.queued > 0 && t.overflowing(lately) {
-		t.buffer = max(t.queue, t.margin())
-	}
 	t.sound()
 	t.replan(h.last(1).span)
 }
@@ -158,7 +155,7 @@ func (t *Tracker) measureQueue(lately window) {
 	}
 }
 
-// forgetScare undoes a brief fall of the capacity that cameras do not want enough of the link to disprove.
+// forgetScare undoes what a brief queue did to the capacity, if cameras do not want enough of the link to disprove it.
 func (t *Tracker) forgetScare(lately window) {
 	const brief, calm = 2.0, 1.0
 	s := &t.scare
@@ -166,15 +163,15 @@ func (t *Tracker) forgetScare(lately window) {
 	case t.queued > 0 || lately.arrived > 0.95*t.want():
 		s.lastQueued = t.now
 	case t.now > s.lastQueued+calm:
-		if s.lastQueued < s.lastCalm+brief && s.lastQueued > s.lastCalm && s.before.capacity > t.capacity {
+		if s.lastQueued < s.lastCalm+brief && s.lastQueued > s.lastCalm && s.before.capacity > 0 {
 			t.belief = s.before
 		}
 		s.before, s.lastCalm = t.belief, t.now
 	}
 }
 
-// overflowing reports whether more is lost than chance explains.
-func (t *Tracker) overflowing(w window) bool { return w.lost > (0.01+2.5*t.randomLoss)*w.arrived }
+// pressed reports whether the queue is long enough for a fall in arrivals to be put down to the link.
+func (t *Tracker) pressed() bool { return t.queued > 0 && t.queue > 0.6*t.margin() }
 
 // margin is a queue that can be told from jitter.
 func (t *Tracker) margin() float64 { return leastTarget + 0.8*t.history.noise }
@@ -185,7 +182,7 @@ func (t *Tracker) restlessness() float64 { return max(t.history.swing-0.25*t.his
 // target is the queue to keep standing. On a restless link it is long, since a queue that absorbs the swings costs
 // less than cameras that chase them.
 func (t *Tracker) target() float64 {
-	return min(t.margin()+min(3*t.restlessness(), mostTarget), max(t.buffer/3, leastTarget))
+	return min(t.margin()+min(3*t.restlessness(), mostTarget), max(t.losses.buffer/3, 0.7*t.margin()))
 }
 
 // play is the share by which the capacity may stray from the plan before the plan must follow at once.
@@ -201,6 +198,9 @@ func (t *Tracker) replan(elapsed float64) {
 // followArrivals takes the capacity from what arrives while a queue stands.
 func (t *Tracker) followArrivals() {
 	arrived := t.history.steadiest(min(t.queued, longestWindow), window.left)
+	if arrived.rate < t.capacity && !t.pressed() {
+		return
+	}
 	gain := 1.0
 	if t.capacity >= arrived.low && t.capacity <= arrived.high {
 		// The estimate is within jitter of the measure, so it moves only as fast as the measure is sure.
@@ -219,7 +219,11 @@ func (t *Tracker) followArrivals() {
 // followSpeed lets the capacity move with the wire's speed while no queue shows it.
 func (t *Tracker) followSpeed() {
 	if t.speed.rate > 0 {
-		t.capacity = max(min(max(t.capacity, t.speed.low-t.hidden), t.speed.high-t.hidden), 0)
+		t.hidden = max(t.hidden, -0.03*t.speed.rate) // a burst that was held up elsewhere can outrun the wire
+		if t.queued == 0 {
+			t.capacity = max(t.capacity, t.speed.low-t.hidden)
+		}
+		t.capacity = max(min(t.capacity, t.speed.high-t.hidden), 0)
 	}
 }
 
@@ -232,24 +236,30 @@ func (t *Tracker) raiseTo(arrived float64) {
 	}
 }
 
-// want is the rate that steers the queue to its target.
+// steer is the share by which to exceed the plan, for the queue to reach its target.
+func (t *Tracker) steer() float64 {
+	steer := (t.target() - t.queue) / (drainTime + 12*(t.target()-leastTarget))
+	return max(min(steer, (2*t.target()-t.queue)/drainTime), -deepestDrain)
+}
+
+// want is the rate to send at.
 func (t *Tracker) want() float64 {
-	steer := max((t.target()-t.queue)/(drainTime+12*(t.target()-leastTarget)), -deepestDrain)
-	steer = max(min(steer, (2*t.target()-t.queue)/drainTime), -deepestDrain)
-	if t.sounder.active {
-		return t.capacity * (1 + min(steer, -t.sounder.cut))
+	if t.sounding != nil {
+		return t.capacity * (1 - t.sounding.cut)
 	}
-	want := t.plan * (1 + steer)
-	if t.queued > 0 {
+	want := t.plan * (1 + t.steer())
+	if t.pressed() {
 		return want
 	}
 	// Probe faster the longer it goes well, but not beyond the wire's speed.
 	empty := t.now - t.emptySince
-	probe := t.arriving * (1 + min(empty*empty, 0.25))
+	// Paused cameras come back whole, so a step must be able to hold one or two.
+	step := min(4*empty*empty, 2.5) * float64(lease.Floor)
+	probe := t.arriving + max(t.arriving*min(empty*empty, 0.25), step)
 	if t.speed.rate > 0 {
 		probe = min(probe, t.speed.rate)
 	}
-	return min(max(want, probe), boldestStep*t.proven)
+	return min(max(want, probe), boldestStep*t.proven+step)
 }
 
 func (t *Tracker) describe(report *Report) {
@@ -270,7 +280,7 @@ func (t *Tracker) describe(report *Report) {
 
 // outpaced reports whether more was sent than arrived, beyond what jitter explains.
 func (t *Tracker) outpaced(w window) bool {
-	return w.rise > 0.005*w.span+t.history.noise*w.span/0.200 || t.overflowing(w)
+	return w.rise > 0.005*w.span+t.history.noise*w.span/0.200 || t.losses.overflowing(w)
 }
 
 func toRate(kbps float64) lease.Rate { return lease.Rate(min(max(kbps, 0), math.MaxInt32/2)) }

@@ -18,10 +18,6 @@ const (
 	maxSenders = 1 << 16
 	// longestLoss is the longest gap in a counter that is taken for loss rather than a restart.
 	longestLoss = 1000
-	// smallestTimed is the size of the smallest packet whose spacing is worth timing.
-	smallestTimed = 400
-	// chanceMatch is fewer packets than it takes for two spacings to match by chance.
-	chanceMatch = 40
 )
 
 // sender is what the gauge remembers of one camera.
@@ -40,17 +36,13 @@ type gauge struct {
 	senders map[uint32]*sender
 	sweepAt time.Duration
 
-	last        Arrival
-	delay       time.Duration // of last
-	lastPace    float64       // ns a byte, between last and the packet before it
-	matchedPace float64
-	wide        int  // matches in a row that were much wider than matchedPace
-	resuming    bool // arrivals were missed, so last is stale
+	last     Arrival
+	delay    time.Duration // of last
+	resuming bool          // arrivals were missed, so last is stale
 
 	reading  capacity.Reading
 	delaySum time.Duration
-	matches  int     // of one spacing with the one before
-	paceSum  float64 // of those
+	spacing  spacing
 }
 
 func newGauge() gauge { return gauge{senders: map[uint32]*sender{}} }
@@ -74,7 +66,7 @@ func (g *gauge) add(a Arrival) {
 		g.reading.Lost += int(missing)
 	}
 	s.counter, s.heard = a.Counter, a.At
-	g.timeSpacing(a)
+	g.spacing.add(g.last, a)
 	g.reading.Packets++
 	g.reading.Bytes += int(a.Size)
 	g.delaySum += g.delay
@@ -97,47 +89,14 @@ func (g *gauge) place(s *sender, a Arrival) bool {
 	return true
 }
 
-// timeSpacing looks for packets that left the queue back to back, whose spacing shows the link's speed even while it
-// is not full. Only two equal spacings in a row count, and none within one sender's evenly paced stream, so coarse or
-// noisy timestamps give no speed at all.
-func (g *gauge) timeSpacing(a Arrival) {
-	if a.Size < smallestTimed || a.Source == g.last.Source {
-		g.lastPace = 0
-		return
-	}
-	pace := float64(a.At-g.last.At) / float64(a.Size)
-	if pace < 1.002*g.lastPace && pace > 0.998*g.lastPace {
-		g.match(pace)
-	}
-	g.lastPace = pace
-}
-
-// match counts a spacing, unless it is much wider than the ones before. Then others' packets were in between, or, if
-// all are so, the link has slowed.
-func (g *gauge) match(pace float64) {
-	const wider, convincing = 1.45, 4
-	if pace > wider*g.matchedPace {
-		if g.wide++; g.wide < convincing {
-			return
-		}
-	}
-	if pace*wider < g.matchedPace {
-		g.matches, g.paceSum = 0, 0
-	}
-	g.matchedPace, g.wide = pace, 0
-	g.matches, g.paceSum = g.matches+1, g.paceSum+pace
-}
-
 // take ends a reading.
 func (g *gauge) take(now time.Duration) capacity.Reading {
 	reading := g.reading
 	if reading.Packets > 0 {
 		reading.Last, reading.Delay = g.last.At, g.delaySum/time.Duration(reading.Packets)
 	}
-	if g.matches > reading.Packets/chanceMatch {
-		reading.Speed = 8e6 * float64(g.matches) / g.paceSum
-	}
-	g.reading, g.delaySum, g.matches, g.paceSum = capacity.Reading{}, 0, 0, 0
+	reading.Speed = g.spacing.take()
+	g.reading, g.delaySum = capacity.Reading{}, 0
 	if now >= g.sweepAt {
 		g.sweepAt = now + forgetAfter
 		maps.DeleteFunc(g.senders, func(_ uint32, s *sender) bool { return s.heard < now-forgetAfter })

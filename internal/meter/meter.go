@@ -11,6 +11,7 @@ import (
 
 	"example.com/tidegate/internal/actor"
 	"example.com/tidegate/internal/capacity"
+	"example.com/tidegate/internal/locate"
 	"example.com/tidegate/internal/wire"
 )
 
@@ -20,7 +21,7 @@ const shortestReading = 3500 * time.Microsecond
 // Config says whom a meter reports to.
 type Config struct {
 	Key      wire.Key         // the station's meter key
-	Replicas []netip.AddrPort // the nodes that host the station
+	Replicas []netip.AddrPort // nodes to report to, until one says which host the station
 	Listen   netip.AddrPort   // where reports leave from
 	Pipe     string           // brings Feeds; if empty, the caller calls Take
 	// Run must be greater each time that the station's meter starts, as the wall clock's time is. It tells a
@@ -32,6 +33,7 @@ type Config struct {
 type Meter struct {
 	config  Config
 	socket  actor.Socket
+	finder  *locate.Finder
 	gauge   gauge
 	tracker *capacity.Tracker
 
@@ -41,9 +43,12 @@ type Meter struct {
 
 // New opens the meter's socket and pipe.
 func New(network actor.Network, config Config) (*Meter, error) {
-	m := &Meter{config: config, gauge: newGauge(), tracker: capacity.NewTracker(config.Run)}
+	m := &Meter{
+		config: config, gauge: newGauge(), tracker: capacity.NewTracker(config.Run), finder: locate.NewFinder(config.Key, config.Run, config.Replicas),
+	}
+	receive := func(_ time.Duration, _ netip.AddrPort, datagram []byte) { m.finder.Receive(datagram) }
 	var err error
-	if m.socket, err = network.Listen(config.Listen, func(time.Duration, netip.AddrPort, []byte) {}); err != nil {
+	if m.socket, err = network.Listen(config.Listen, receive); err != nil {
 		return nil, fmt.Errorf("meter: %w", err)
 	}
 	if config.Pipe != "" {
@@ -66,6 +71,7 @@ func (m *Meter) Take(feed Feed) {
 		m.readingFrom = from
 	}
 	m.watchedUntil = until
+	m.finder.Advance(until, m.socket.Send)
 	for i := range feed.Len() {
 		m.gauge.add(feed.Arrival(i))
 	}
@@ -79,7 +85,7 @@ func (m *Meter) Take(feed Feed) {
 	}
 	m.body = report.Append(m.body[:0])
 	m.datagram = wire.AppendMeter(m.datagram[:0], &m.config.Key, m.body)
-	for _, replica := range m.config.Replicas {
+	for _, replica := range m.finder.Addrs() {
 		m.socket.Send(replica, m.datagram)
 	}
 }

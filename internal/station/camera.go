@@ -3,6 +3,7 @@ package station
 import (
 	"time"
 
+	"example.com/tidegate/internal/capacity"
 	"example.com/tidegate/internal/inventory"
 	"example.com/tidegate/internal/lease"
 	"example.com/tidegate/internal/wire"
@@ -28,6 +29,7 @@ type camera struct {
 
 	boot    uint64 // 0 until one has echoed a challenge
 	clock   clockBound
+	transit capacity.Transit
 	latest  time.Duration // the Clock of its newest report
 	route   wire.Route
 	heard   time.Duration // or when it was enrolled
@@ -74,7 +76,7 @@ func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, held
 	if delay <= 0 {
 		c.clock, delay = clockBound{r.Clock, now}, 0
 	}
-	s.estimator.ReportDelay(now, max(delay-held, 0))
+	s.estimator.CameraReport(now, &c.transit, now-held-r.Clock)
 	s.brake.news = true
 	if r.Starved && c.route.Relayed && !from.Relayed { // the relay may be gone, and the top rungs are about to end
 		s.epoch.due = min(s.epoch.due, s.epoch.stamped+hurriedEpoch)
@@ -99,7 +101,7 @@ func (c *camera) adopt(now time.Duration, r *wire.Report) bool {
 		return false
 	}
 	c.nonce, c.boot, c.clock = 0, r.Boot, clockBound{r.Clock, now}
-	c.route, c.request = wire.Route{}, request{listed: c.request.listed}
+	c.route, c.transit, c.request = wire.Route{}, capacity.Transit{}, request{listed: c.request.listed}
 	return true
 }
 

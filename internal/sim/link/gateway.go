@@ -58,8 +58,10 @@ func newGateway(network actor.Network, link *Link) (*gateway, error) {
 		if !link.onSite() {
 			continue
 		}
-		socket, err = g.listen(link.config.MeterInside[i], func(now time.Duration, _ netip.AddrPort, payload []byte) {
-			g.sendDown(now, datagram{from: g.farEnd[i], to: node, payload: payload})
+		socket, err = g.listen(link.config.MeterInside[i], func(now time.Duration, from netip.AddrPort, payload []byte) {
+			if from != node { // on-site nodes never move, so the meter needs no answers
+				g.sendDown(now, datagram{from: g.farEnd[i], to: node, payload: payload})
+			}
 		})
 		if err != nil {
 			return nil, err
