@@ -75,7 +75,8 @@ func (g *game) demandDrained() {
 // loseMajority wipes most of a station's replicas. The operator orders a recovery soon after they are back, whatever
 // else is going on, and again once all has healed.
 func loseMajority(t *Trial, f *fault) bool {
-	if t.majorityLost {
+	// An old copy would bring a wiped voter back, and the station would run on two doubtful disks with no recovery.
+	if t.majorityLost || len(t.diskCopies) > 0 {
 		return false
 	}
 	d := t.dice
