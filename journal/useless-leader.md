@@ -1,0 +1,38 @@
+# Noticing a leader that cannot reach its cameras
+
+## The problem
+
+A leader that is cut off from its cameras, but not from its peers, commits entries and wins every heartbeat. Raft
+sees nothing wrong, and the cameras fall to the floor.
+
+## Options
+
+**The leader hands over.** This was the starting design. It works when the leader hears cameras report old sequence
+numbers. When the cut goes both ways, the leader hears nothing, and that is also what a station with a dead switch, or
+with no cameras installed yet, looks like. A leader that hands over on silence passes the lead round for ever at such
+a station; one that backs off is slow in the real case. It also cannot know which peer would do better. We reasoned this
+through and did not build it.
+
+**A follower claims the lead.** Cameras report to every replica, and say when their renewals are missing. A follower
+that hears most cameras starve, while entries keep coming, knows both that the leader is useless and that it hears
+the cameras itself. One rule covers both directions, and a dead station causes no elections. A second rule covers a
+leader that is only deaf: entries keep coming, but none holds a waiting incident request after 170 ms.
+
+We built the second.
+
+## What went wrong
+
+The first real run of `tidewater` (the `baseline` tag) broke the incident promise 64 times. A node had restarted 5 s
+before, on a saturated core, and was still replaying old entries. To it they came steadily, and none held the new
+requests, so it claimed 14 stations. Each leader then stopped proposing until the claimant had caught up, and the
+requests were refused. Virtual time had not shown it, because catching up takes no time there.
+
+A follower now compares its ledger with the sequence number in the camera's own report, and claims only when it is not
+behind. `TestFollowerThatIsCatchingUpDoesNotClaim` keeps the case.
+
+## Refusals say why
+
+Torture found majorities that refused with `no_leader` because their disks took 110 to 140 ms a sync, so an election
+outlasted the 320 ms after which a replica must answer. The Raft layer cut one sync from a failover, and now tells the
+station what holds it up. A refusal says `no_majority`, `not_committed` (a slow leader or slow disks), `undelivered`
+(committed, but the camera still asks) or `no_leader`, and the checker holds replicas to the first and the last.
