@@ -10,7 +10,7 @@ should stand, and how often to renew.
 ## What was tried
 
 Commit `69e1051` lets the environment set the epoch, the six lives and the six levels; the next commit removes that.
-All runs are in virtual time, seed 1, one run each. The estimator was two hours younger than today's, so compare the
+All runs are in virtual time, seed 1, one run each. The estimator was an early version, so compare the
 rows with each other and not with `docs/performance.md`.
 
 - **drop**: the shipped scenario.

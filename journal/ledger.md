@@ -26,7 +26,7 @@ its ledger clock gains 5 s. The event loop is written around that rule.
 The leader drafts the next entry only when the last is applied. An entry can then be a difference from a known ledger,
 the rules are checked against real state instead of a guess, and an inventory change rides in the same entry type.
 Each entry names the number of entries before it, and one that arrives out of turn is skipped. An incident waits for at
-most one commit, about 2 ms on a healthy disk. Pipelining was not built: with 20 ms syncs a commit still takes less than
+most one commit. Pipelining was not built: with 20 ms syncs a commit still takes less than
 half an epoch.
 
 ## Holds instead of grants
