@@ -515,6 +515,27 @@ components:
       required:
         - station
       type: object
+    NewNode:
+      additionalProperties: false
+      properties:
+        address:
+          description: HOST[:PORT], as cameras and other nodes reach it.
+          type: string
+        name:
+          type: string
+        replaces:
+          description: A node to drain.
+          type: string
+        site:
+          description: The station on whose LAN it stands.
+          type: string
+        zone:
+          description: "Nodes of one zone may fail together. Default: one of its own."
+          type: string
+      required:
+        - name
+        - address
+      type: object
     NewToken:
       additionalProperties: false
       properties:
@@ -534,6 +555,22 @@ components:
         - name
         - role
       type: object
+    NodeDuties:
+      additionalProperties: false
+      properties:
+        draining:
+          type: boolean
+        groups:
+          description: Its stations, and one more if it is a member of the directory.
+          format: int64
+          type: integer
+        name:
+          type: string
+      required:
+        - name
+        - draining
+        - groups
+      type: object
     NodeStatus:
       additionalProperties: false
       properties:
@@ -548,6 +585,8 @@ components:
         certificate_expires:
           format: date-time
           type: string
+        draining:
+          type: boolean
         hosts:
           description: Stations.
           format: int64
@@ -653,6 +692,40 @@ components:
         - actor
         - action
         - detail
+      type: object
+    Recovery:
+      additionalProperties: false
+      properties:
+        leader:
+          type: string
+        outcome:
+          enum:
+            - healthy
+            - recovered
+            - no_replica
+            - failed
+          type: string
+        station:
+          description: Empty for the directory.
+          type: string
+      required:
+        - station
+        - outcome
+      type: object
+    RecoveryRequest:
+      additionalProperties: false
+      properties:
+        all:
+          description: The directory and every station. Those that work are left alone.
+          type: boolean
+        directory:
+          type: boolean
+        stations:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
       type: object
     Sample:
       additionalProperties: false
@@ -1337,6 +1410,109 @@ paths:
         - token:
             - operate
       summary: Void a camera's key; its floor stays reserved
+  /v1/nodes:
+    post:
+      operationId: add-node
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/NewNode"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/NodeDuties"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token:
+            - operate
+      summary: Add a node, which gets its share of the stations once it runs
+  /v1/nodes/{name}:
+    delete:
+      operationId: remove-node
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/NodeDuties"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token:
+            - operate
+      summary: Forget a drained node
+  /v1/nodes/{name}/drain:
+    delete:
+      operationId: resume-node
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/NodeDuties"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token:
+            - operate
+      summary: Put a drained node back into service
+    put:
+      operationId: drain-node
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/NodeDuties"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token:
+            - operate
+      summary: Move everything off a node; repeat it to see what is left
   /v1/reconcile:
     post:
       operationId: reconcile
@@ -1363,6 +1539,36 @@ paths:
         - token:
             - operate
       summary: Take back, or discard, confirmed changes that the directory lost and a node kept
+  /v1/recover:
+    post:
+      operationId: recover
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/RecoveryRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                items:
+                  $ref: "#/components/schemas/Recovery"
+                type:
+                  - array
+                  - "null"
+          description: OK
+        default:
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Error
+      security:
+        - token:
+            - operate
+      summary: Restart groups whose majority is lost for good, from the newest log within reach
   /v1/samples:
     post:
       operationId: post-samples
