@@ -90,7 +90,6 @@ func (h *history) add(r Reading) {
 	h.count++
 	*h.back(0) = p
 	h.measureNoise()
-	h.measureSwing()
 }
 
 // measureNoise looks at how the delay bends, which a queue that fills or drains steadily does not. Single large bends

@@ -41,6 +41,7 @@ type soundings struct {
 	confirmed   float64 // when the base delay last was
 	provenBase  float64 // as a long look last found it
 	believed    belief  // before the capacity began to fall
+	idle        float64 // when cameras last left the link idle
 	tamed       float64 // when the queue was last near its target
 }
 
@@ -58,7 +59,7 @@ func (t *Tracker) sound() {
 	}
 	rested, suspect := t.now-past.ended, t.suspect()
 	switch {
-	case rested > past.rest, t.now > max(past.tamed, past.ended)+stubbornAfter, suspect && t.pressed() && rested > suspiciousRest:
+	case min(rested, t.now-past.idle) > past.rest, t.now > max(past.tamed, past.ended)+stubbornAfter, suspect && t.pressed() && rested > suspiciousRest:
 		t.startSounding()
 	case !suspect && t.plan > past.believed.capacity:
 		past.believed = belief{t.plan, t.hidden}
@@ -71,7 +72,7 @@ func (t *Tracker) watchIdleLink() {
 	if t.queued > 0 || t.history.over(proofSpan/2).arrived > 0.9*t.capacity {
 		return
 	}
-	past.ended = t.now
+	past.idle = t.now
 	if w := t.history.over(proofSpan); w.arrived < 0.9*t.capacity && t.level(w) {
 		t.base = min(w.delay, t.base+clockDrift*(t.now-past.confirmed))
 		past.confirmed, past.provenBase = t.now, t.base
@@ -129,7 +130,7 @@ func (t *Tracker) level(w window) bool {
 	full := w.speed > 0.9*w.arrived && w.arrived > 0.97*w.speed
 	tolerance := 0.0005 + t.history.noise/3
 	return w.span > proofSpan*0.9 && !full && !t.losses.overflowing(w) && math.Abs(w.rise) < 3*tolerance &&
-		math.Abs(t.history.over(w.span/4).delay-w.delay) < tolerance
+		t.history.bend(t.history.readingsIn(w.span)/2) < 2*tolerance && math.Abs(t.history.over(w.span/4).delay-w.delay) < tolerance
 }
 
 // suspect reports whether the capacity has fallen with no word from the wire's speed.

@@ -134,6 +134,9 @@ func (t *Tracker) update() {
 	}
 	t.forgetScare(lately)
 	t.sound()
+	if t.sounding == nil && t.now > t.soundings.ended+2*swingSpan { // a sounding swings the queue on purpose
+		h.measureSwing()
+	}
 	t.replan(h.last(1).span)
 }
 

@@ -36,9 +36,9 @@ type gauge struct {
 	senders map[uint32]*sender
 	sweepAt time.Duration
 
-	last     Arrival
-	delay    time.Duration // of last
-	resuming bool          // arrivals were missed, so last is stale
+	last        Arrival
+	delay       time.Duration // of last
+	watchedFrom time.Duration // without a break
 
 	reading  capacity.Reading
 	delaySum time.Duration
@@ -47,10 +47,10 @@ type gauge struct {
 
 func newGauge() gauge { return gauge{senders: map[uint32]*sender{}} }
 
-// interrupt notes that arrivals were missed.
-func (g *gauge) interrupt() {
+// interrupt notes that arrivals were missed until a time.
+func (g *gauge) interrupt(resumed time.Duration) {
 	g.take(g.last.At)
-	g.resuming = true
+	g.watchedFrom = resumed
 }
 
 func (g *gauge) add(a Arrival) {
@@ -62,7 +62,7 @@ func (g *gauge) add(a Arrival) {
 		s = &sender{offset: a.At - a.Sent - g.delay, counter: a.Counter - 1}
 		g.senders[a.Source] = s
 	}
-	if missing := a.Counter - s.counter - 1; g.place(s, a) && missing < longestLoss && s.heard >= g.last.At-forgetAfter {
+	if missing := a.Counter - s.counter - 1; g.place(s, a) && missing < longestLoss && s.heard >= g.watchedFrom {
 		g.reading.Lost += int(missing)
 	}
 	s.counter, s.heard = a.Counter, a.At
@@ -70,7 +70,7 @@ func (g *gauge) add(a Arrival) {
 	g.reading.Packets++
 	g.reading.Bytes += int(a.Size)
 	g.delaySum += g.delay
-	g.last, g.resuming = a, false
+	g.last = a
 }
 
 // place works out the link's delay from a packet, and reports whether its sender's clock is the one known.
@@ -82,7 +82,7 @@ func (g *gauge) place(s *sender, a Arrival) bool {
 		s.offset += change
 		return false
 	}
-	if !g.resuming && change.Abs() < clockJump {
+	if s.heard >= g.watchedFrom && change.Abs() < clockJump {
 		s.offset += change / offsetGain
 	}
 	g.delay += change

@@ -66,7 +66,7 @@ func (m *Meter) Advance(time.Duration) time.Duration { return actor.Never }
 func (m *Meter) Take(feed Feed) {
 	from, until := feed.Span()
 	if from != m.watchedUntil {
-		m.gauge.interrupt()
+		m.gauge.interrupt(from)
 		m.tracker.Interrupt()
 		m.readingFrom = from
 	}
