@@ -28,7 +28,7 @@ type Driver interface {
 // Fleet is the state of the controller nodes under faults, which may overlap. It tells the Driver what to do, and
 // records what the checker must know. One goroutine uses it.
 type Fleet struct {
-	// Elections counts the changes of a station's leader or term since its first.
+	// Elections counts the times that a node began to lead a station. A driver clears it when the run starts.
 	Elections int
 
 	plan   *Plan
@@ -36,7 +36,6 @@ type Fleet struct {
 	log    *record.Writer
 	nodes  []nodeState
 	claims []Claim
-	led    []bool // by station: it has had a leader
 }
 
 // nodeState counts the faults in force, so that the end of one does not end another.
@@ -77,7 +76,7 @@ func (n *nodeState) faults() controller.Faults {
 func NewFleet(p *Plan, driver Driver, log *record.Writer) *Fleet {
 	return &Fleet{
 		plan: p, driver: driver, log: log, nodes: make([]nodeState, len(p.Nodes)),
-		claims: make([]Claim, len(p.Stations)), led: make([]bool, len(p.Stations)),
+		claims: make([]Claim, len(p.Stations)),
 	}
 }
 
@@ -96,10 +95,7 @@ func (f *Fleet) Leadership(node, station int, leads bool, term uint64) {
 	switch claim := &f.claims[station]; {
 	case leads && term >= claim.Term:
 		*claim = Claim{node, term}
-		if f.led[station] {
-			f.Elections++
-		}
-		f.led[station] = true
+		f.Elections++
 	case !leads && claim.Node == node:
 		*claim = Claim{}
 	}

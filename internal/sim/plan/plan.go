@@ -111,6 +111,9 @@ func (p *Plan) addNodes(layout Layout) {
 			Name: name, Spare: i >= founders, Control: netip.AddrPortFrom(host, port), Peer: netip.AddrPortFrom(host, port+1),
 			API: netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), port+2),
 		}
+		if host.IsLoopback() { // several such hosts may be one machine
+			node.API = netip.AddrPortFrom(host, port+2)
+		}
 		if controllers := p.Scenario.Controllers; controllers.OnSite && !node.Spare {
 			node.Site = p.Scenario.Stations[i/controllers.Replicas].Name
 		}

@@ -16,8 +16,11 @@ import (
 	"example.com/tidegate/internal/sim/plan"
 )
 
-// collectionPatience is how long after its end a run waits for the keeper to have every machine's results.
-const collectionPatience = 20 * time.Minute
+// longPatience is how long a machine waits for people to start the others, and after the run for all results to be
+// collected.
+const longPatience = 10 * time.Minute
+
+var errLongWait = fmt.Errorf("gave up after %v", longPatience)
 
 // SharedOutcome is a run that several machines played.
 type SharedOutcome struct {
@@ -59,7 +62,7 @@ func (f *Folder) PlayShare(ctx context.Context, host netip.Addr, options Options
 		return nil, err
 	}
 	s.publish(true)
-	defer time.AfterFunc(collectionPatience, func() { cancel(fmt.Errorf("gave up after %v", collectionPatience)) }).Stop()
+	defer time.AfterFunc(longPatience, func() { cancel(errLongWait) }).Stop()
 	if !member.Keeps() {
 		return nil, member.AwaitCollection(ctx)
 	}
@@ -96,7 +99,9 @@ func (s *shared) publish(played bool) {
 func (s *shared) agreeOrigin(ctx context.Context) error {
 	s.publish(false)
 	go func() {
-		origin, err := s.member.Origin(ctx)
+		waiting, cancel := context.WithTimeoutCause(ctx, longPatience, errLongWait)
+		defer cancel()
+		origin, err := s.member.Origin(waiting)
 		s.post(func() {
 			s.origin = origin
 			s.fail(err)
