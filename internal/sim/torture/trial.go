@@ -88,10 +88,13 @@ func (t *Trial) drawControllers() scenario.Controllers {
 // drawStation keeps most stations small: a bug in leases needs many faults more than many cameras.
 func (t *Trial) drawStation(name string) scenario.Station {
 	d := t.dice
-	station := scenario.Station{Name: name}
+	station, largestGroup := scenario.Station{Name: name}, 14.0
+	if d.chance(0.02) {
+		largestGroup = 200
+	}
 	for i := range 1 + d.IntN(2) {
 		station.Groups = append(station.Groups, scenario.Group{
-			Name: fmt.Sprint("g", i+1), Count: int(d.scale(2, 14)), Weight: oneOf(d, 1.0, 1, 4),
+			Name: fmt.Sprint("g", i+1), Count: int(d.scale(largestGroup/7, largestGroup)), Weight: oneOf(d, 1.0, 1, 4),
 			Min: oneOf(d, lease.Floor, lease.Floor, 2*lease.Floor),
 			Scenes: scenario.Scenes{
 				DemandMbps: scenario.Range{Low: oneOf(d, 0.5, 2, 8), High: 8}, Top: scenario.Range{Low: 0.8, High: 0.98},
