@@ -10,8 +10,8 @@ passes, and the same bug fails one run in a hundred. Instead every received gran
 rate and in true time, and the sums are taken over the entries. That implies the obvious check and is stricter. It also
 needs a sum only at each entry, since holdings only shrink in between.
 
-The first half turned out to be the sharpest tool here. With the drift of only one clock allowed for, not two, no link is
-ever overbooked in a short run, yet 6 of 50 seeds had a grant that outlasted its entry, one by 31 µs.
+The first half turned out to be the sharpest tool here. With the drift of only one clock allowed for, not two, 6 of 50
+seeds had a grant that outlasted its entry, one by 31 µs. A sum would see that only if a raise fell in that very gap.
 
 ## Raises are found on the ledger clock
 
