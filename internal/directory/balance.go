@@ -124,7 +124,8 @@ func (b *balancer) idlest(nodes []uint32) uint32 {
 // aim books a station's load where it is heading, and returns those nodes.
 func (b *balancer) aim(station *Station, nodes []uint32) []uint32 {
 	if !slices.Contains(nodes, station.Nodes[0]) {
-		nodes = ledBy(nodes, b.idlest(nodes))
+		// The last may be new to the station, and cannot lead until it has learnt the curves.
+		nodes = ledBy(nodes, b.idlest(nodes[:max(1, len(nodes)-1)]))
 	}
 	b.load.add(station.Nodes, -station.weight())
 	b.load.add(nodes, station.weight())

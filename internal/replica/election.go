@@ -24,6 +24,8 @@ type election struct {
 	heardAt      time.Duration // from the leader; on a leader, when its log last grew
 	leaderlessAt time.Duration
 	campaignAt   time.Duration
+	obstacle     Obstacle // the last one seen while there was no leader
+	obstacleAt   time.Duration
 	resigned     bool // its followers, who see only that its node is alive, have yet to be told
 }
 
@@ -95,6 +97,14 @@ func (g *group) peerChanged(p *peer) {
 		g.campaignIfDue()
 	case g.leader == 0 && p.alive && slices.Contains(g.associates(), p.id):
 		g.ask(p.id)
+		g.hurryCampaign()
+	}
+}
+
+// hurryCampaign gives up waiting on a ballot that a voter has missed, once that voter is back.
+func (g *group) hurryCampaign() {
+	if g.state == raft.StateCandidate {
+		g.election.campaignAt = g.host.clock
 	}
 }
 
@@ -103,14 +113,19 @@ func (g *group) eligible() bool {
 	return g.doubt == nil && g.votes(g.member) && !g.log.last().before(g.floor) && g.host.disk.err == nil
 }
 
-func (g *group) majorityAlive() bool {
-	alive := 0
+// majority reports whether most voters are as wanted.
+func (g *group) majority(wanted func(voter uint64) bool) bool {
+	count := 0
 	for _, voter := range g.voters() {
-		if g.host.Alive(nodeOf(voter)) {
-			alive++
+		if wanted(voter) {
+			count++
 		}
 	}
-	return alive >= majorityOf(g.voters())
+	return count >= majorityOf(g.voters())
+}
+
+func (g *group) majorityAlive() bool {
+	return g.majority(func(voter uint64) bool { return g.host.Alive(nodeOf(voter)) })
 }
 
 // campaignIfDue asks for pre-votes, which disturb nobody. A voter that still has a leader ignores them.
@@ -135,11 +150,11 @@ func (g *group) awaitBallot() {
 	g.election.campaignAt = h.clock + wait + 3*lag
 }
 
-// majorityLag is how long the quickest majority of live voters takes to sync, if a majority can.
+// majorityLag is how long the quickest majority of voters takes to sync, if a majority can.
 func (g *group) majorityLag() (lag time.Duration, ok bool) {
 	var lags []time.Duration
 	for _, voter := range g.voters() {
-		if node := nodeOf(voter); g.host.Alive(node) && g.host.headerOf(node).flags&flagDiskFails == 0 {
+		if node := nodeOf(voter); g.takesPart(voter) && g.host.headerOf(node).flags&flagDiskFails == 0 {
 			lags = append(lags, g.host.headerOf(node).syncLag)
 		}
 	}
@@ -150,12 +165,12 @@ func (g *group) majorityLag() (lag time.Duration, ok bool) {
 	return lags[majorityOf(g.voters())-1], true
 }
 
-// rank is a voter's place in line. The preferred leader comes first, and nodes that are unfit last. The others'
-// order turns with the group's id, which spreads a dead node's groups evenly.
+// rank is a voter's place in line. The preferred leader comes first, and nodes that are unfit or leaving last.
+// The others' order turns with the group's id, which spreads a dead node's groups evenly.
 func (g *group) rank(member uint64) int {
 	var line []NodeID
 	for _, voter := range g.voters() {
-		if node := nodeOf(voter); g.host.Alive(node) && g.host.headerOf(node).able() {
+		if node := nodeOf(voter); g.takesPart(voter) && g.host.headerOf(node).able() && !g.leaving(node) {
 			line = append(line, node)
 		}
 	}
@@ -173,7 +188,7 @@ func (g *group) rank(member uint64) int {
 // admitCandidate reports whether Raft should consider a request for a vote or pre-vote.
 func (g *group) admitCandidate(m *pb.Message) bool {
 	theirs, mine := position{Term: m.GetLogTerm(), Index: m.GetIndex()}, g.log.last()
-	if theirs.before(g.floor) {
+	if theirs.before(g.floor) || g.host.disk.err != nil { // a vote that cannot be stored is never sent
 		return false
 	}
 	if m.GetType() == pb.MsgVote {

@@ -243,6 +243,9 @@ func (g *group) install(snapshot *pb.Snapshot) {
 }
 
 func (g *group) tick() {
+	if !g.told.leaderKnown && g.told.leadTerm == 0 {
+		g.noteObstacle()
+	}
 	if g.recovery.generation != 0 {
 		g.tickRecovery()
 	}

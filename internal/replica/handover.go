@@ -119,16 +119,12 @@ func (g *group) considerHandOver() {
 	}
 	preferred := g.placement.preferred()
 	switch {
-	case h.retiring:
+	case h.retiring || g.leaving(self): // cameras report only to the nodes of the placement
 		g.seekHeir(slow, 0)
 		g.lead.handOver.retryAt = 0
 	case h.clock-h.fitAt > unfitFor:
 		g.seekHeir(cold, 0)
 	case preferred == 0 || preferred == self:
-	case !g.placement.names(self):
-		if g.canSpare(g.member) {
-			g.seekHeir(ready, 0)
-		}
 	case h.sinceBusy > 0 && h.Alive(preferred) && h.clock-max(h.peer(preferred).upAt, g.lead.since) >= steadyFor:
 		h.sinceBusy = 0 // one a tick, since a new leader's first epoch is its dearest
 		g.seekHeir(ready, preferred)
@@ -190,7 +186,7 @@ func (g *group) chooseHeir(impatient bool) {
 // canInherit reports whether a replica is a voter that will stay, and lacks at most the entry in flight. A transfer
 // to one that is further behind would hold up proposals.
 func (g *group) canInherit(s *standing) bool {
-	return g.votes(s.Member) && (len(g.placement.Voters) == 0 || g.placement.names(nodeOf(s.Member))) &&
+	return g.votes(s.Member) && !g.leaving(nodeOf(s.Member)) &&
 		g.progress(s.Member).State == tracker.StateReplicate && s.Last.Index+1 >= g.log.last().Index
 }
 

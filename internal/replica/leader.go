@@ -108,19 +108,7 @@ func (g *group) upToDate(member uint64) bool {
 }
 
 // serves reports whether this replica leads and can commit.
-func (g *group) serves() bool {
-	if g.told.leadTerm == 0 {
-		return false
-	}
-	takingPart := 0
-	for _, voter := range g.voters() {
-		s := g.survey.of(nodeOf(voter))
-		if g.host.Alive(nodeOf(voter)) && (s == nil || s.Member == voter && !s.Doubts || g.upToDate(voter)) {
-			takingPart++
-		}
-	}
-	return takingPart >= majorityOf(g.voters())
-}
+func (g *group) serves() bool { return g.told.leadTerm != 0 && g.majority(g.takesPart) }
 
 func (g *group) proposeChange(kind pb.ConfChangeType, member uint64) {
 	if g.raft.ProposeConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(member)}) == nil {

@@ -15,6 +15,11 @@ func (p Placement) preferred() NodeID {
 	return p.Voters[0]
 }
 
+// leaving reports whether the placement is known, and leaves the node out.
+func (g *group) leaving(node NodeID) bool {
+	return len(g.placement.Voters) > 0 && !g.placement.names(node)
+}
+
 // memberOn is the node's member, or 0.
 func (g *group) memberOn(node NodeID) uint64 {
 	for _, member := range g.members() {

@@ -377,3 +377,13 @@ func TestNewGroupIsFoundedEvenIfAllNodesRestartFirst(t *testing.T) {
 	c.run(time.Second)
 	c.requireWhole()
 }
+
+func TestReturningVoterEndsALongWaitAtOnce(t *testing.T) {
+	c := running(t, 3, 1)
+	c.node(3).disk.Full = true
+	c.node(1).kill()
+	c.run(8 * time.Second)
+	c.node(1).start()
+	c.run(250 * time.Millisecond)
+	c.requireServed()
+}

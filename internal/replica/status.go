@@ -38,19 +38,29 @@ const (
 // noticeableSync is a sync time that makes up a fair share of an election.
 const noticeableSync = 30 * time.Millisecond
 
-// Obstacle tells what holds a group up, as far as this node can see. A Machine may call it.
+// Obstacle tells what holds a group up, as far as this node can see, or did too lately for an election to have
+// ended since. A Machine may call it.
 func (h *Host) Obstacle(group uint32) Obstacle {
 	g := h.groupByID[group]
-	if g != nil && h.disk.err != nil {
-		return SlowDisks
-	}
-	if g == nil || g.doubt != nil || !g.votes(g.member) || !g.majorityAlive() || g.told.leadTerm != 0 && !g.serves() {
+	if g == nil {
 		return NoMajority
 	}
-	if lag, ok := g.majorityLag(); !ok || lag >= noticeableSync {
-		return SlowDisks
+	if g.noteObstacle(); h.clock-g.election.obstacleAt > orderly {
+		return NoObstacle
 	}
-	return NoObstacle
+	return g.election.obstacle
+}
+
+func (g *group) noteObstacle() {
+	obstacle := SlowDisks
+	switch lag, ok := g.majorityLag(); {
+	case g.host.disk.err != nil:
+	case !g.votes(g.member) || g.doubt != nil || !g.majority(g.takesPart):
+		obstacle = NoMajority
+	case ok && lag < noticeableSync:
+		return
+	}
+	g.election.obstacle, g.election.obstacleAt = obstacle, g.host.clock
 }
 
 // Status describes this node's replica of a group, if it has one.

@@ -105,6 +105,9 @@ func (g *group) hear(s *standing) {
 		old := g.survey.standings[at]
 		news = old.Member != s.Member || old.Doubts != s.Doubts
 		g.survey.standings[at] = s
+		if old.Doubts && !s.Doubts {
+			g.hurryCampaign()
+		}
 	} else {
 		g.survey.standings = append(g.survey.standings, s)
 	}
@@ -156,6 +159,19 @@ func (g *group) best() standing {
 		}
 	}
 	return best
+}
+
+// takesPart reports whether a voter's node is alive, and has not said that the voter is gone or in doubt.
+func (g *group) takesPart(voter uint64) bool {
+	h, node := g.host, nodeOf(voter)
+	if node == h.config.Node {
+		return voter == g.member && g.doubt == nil
+	}
+	p, s := h.peer(node), g.survey.of(node)
+	if !p.alive || s == nil || s.heardAt < p.upAt {
+		return p.alive
+	}
+	return s.Member == voter && (!s.Doubts || h.clock-s.heardAt > freshFor)
 }
 
 // withinReach lists this replica's standing, and the peers' fresh ones.
