@@ -164,6 +164,8 @@ func (r *registry) follow(state *directory.State, first bool) {
 	r.core.log.Info("directory copy updated", "revision", state.Revision)
 	if state.Cluster.Revision > old.Revision {
 		r.core.replicas.Place(directory.Group, placement(state.Cluster.Members, first))
+		self, _ := state.Node(r.core.config.ID)
+		r.core.replicas.Drain(self.Draining)
 	}
 	for _, station := range state.Stations {
 		if station.Revision <= old.Revision {

@@ -23,6 +23,7 @@ const (
 type election struct {
 	heardAt      time.Duration // from the leader; on a leader, when its log last grew
 	leaderlessAt time.Duration
+	openAt       time.Duration // since when, too, a majority has been able to vote
 	campaignAt   time.Duration
 	obstacle     Obstacle // the last one seen while there was no leader
 	obstacleAt   time.Duration
@@ -36,8 +37,10 @@ func (g *group) setRole(state raft.StateType, leader uint64) {
 	g.election.resigned = g.election.resigned || changed && g.state == raft.StateLeader
 	g.state, g.leader = state, leader
 	if hadLeader && leader == 0 {
+		ballotEnd := g.election.campaignAt
 		g.election.leaderlessAt = h.clock
-		g.election.campaignAt = max(g.election.campaignAt, h.clock+time.Duration(g.rank(g.member))*turn)
+		g.lineUp()
+		g.election.campaignAt = max(g.election.campaignAt, ballotEnd)
 	}
 	switch {
 	case leader != 0 && state != raft.StateLeader:
@@ -77,6 +80,15 @@ func (g *group) tickFollower() {
 
 func (g *group) leaderless() time.Duration { return g.host.clock - g.election.leaderlessAt }
 
+// lineUp opens an election, in which the voters take their turns.
+func (g *group) lineUp() {
+	g.election.openAt = g.host.clock
+	g.election.campaignAt = g.host.clock + time.Duration(g.rank(g.member))*turn
+}
+
+// contested is how long the election has been open.
+func (g *group) contested() time.Duration { return g.host.clock - g.election.openAt }
+
 func (g *group) forgetLeader() {
 	_ = g.raft.ForgetLeader() // never fails
 	g.drain()
@@ -97,14 +109,6 @@ func (g *group) peerChanged(p *peer) {
 		g.campaignIfDue()
 	case g.leader == 0 && p.alive && slices.Contains(g.associates(), p.id):
 		g.ask(p.id)
-		g.hurryCampaign()
-	}
-}
-
-// hurryCampaign gives up waiting on a ballot that a voter has missed, once that voter is back.
-func (g *group) hurryCampaign() {
-	if g.state == raft.StateCandidate {
-		g.election.campaignAt = g.host.clock
 	}
 }
 
@@ -131,11 +135,18 @@ func (g *group) majorityAlive() bool {
 // campaignIfDue asks for pre-votes, which disturb nobody. A voter that still has a leader ignores them.
 func (g *group) campaignIfDue() {
 	h := g.host
-	if g.leader != 0 || h.clock < g.election.campaignAt || !g.eligible() || !g.majorityAlive() {
+	if g.leader != 0 || !g.eligible() {
+		return
+	}
+	if _, possible := g.majorityLag(); !possible {
+		g.lineUp()
+		return
+	}
+	if h.clock < g.election.campaignAt {
 		return
 	}
 	g.election.campaignAt = h.clock + tick/2
-	if g.leaderless() > orderly {
+	if g.contested() > orderly {
 		g.election.campaignAt += time.Duration(h.config.Random.Int64N(int64(2 * ballot)))
 	}
 	_ = g.raft.Campaign() // never fails
@@ -145,7 +156,7 @@ func (g *group) campaignIfDue() {
 // awaitBallot leaves a candidate time to win, for which a majority must sync its votes.
 func (g *group) awaitBallot() {
 	h := g.host
-	wait := ballot + min(g.leaderless()/4, time.Second) + time.Duration(h.config.Random.Int64N(int64(ballot)))
+	wait := ballot + min(g.contested()/4, time.Second) + time.Duration(h.config.Random.Int64N(int64(ballot)))
 	lag, _ := g.majorityLag()
 	g.election.campaignAt = h.clock + wait + 3*lag
 }
@@ -203,14 +214,14 @@ func (g *group) admitCandidate(m *pb.Message) bool {
 	switch {
 	case g.leader != 0:
 		return g.state == raft.StateLeader && !g.majorityAlive()
-	case g.leaderless() > orderly || m.GetTerm() <= g.log.term:
+	case g.contested() > orderly || m.GetTerm() <= g.log.term:
 	case g.state == raft.StateCandidate || g.election.campaignAt > g.host.clock+ballot && g.log.vote != m.GetFrom():
 		return false // a ballot is under way
 	case theirs.before(mine):
 		g.election.campaignAt = 0 // the sender cannot win without this vote
 		g.campaignIfDue()
-	case g.state == raft.StatePreCandidate && theirs == mine && g.rank(g.member) < g.rank(m.GetFrom()):
-		return false // or both would stand, and split the vote
+	case g.state == raft.StatePreCandidate && theirs == mine && uint32(g.member) < uint32(m.GetFrom()):
+		return false // or both would stand, and split the vote; unlike ranks, ids look the same to both
 	default:
 		g.election.campaignAt = max(g.election.campaignAt, g.host.clock+turn)
 	}

@@ -37,6 +37,6 @@ func (g *group) found(at position, voters []uint64) {
 	g.saveAll()
 	g.restartRaft()
 	g.askAround()
-	g.election.leaderlessAt, g.election.campaignAt = g.host.clock, 0
+	g.election = election{leaderlessAt: g.host.clock, openAt: g.host.clock}
 	g.campaignIfDue()
 }

@@ -28,7 +28,7 @@ type flags uint8
 const (
 	flagHears    flags = 1 << iota // the sender has heard the receiver lately
 	flagWatches                    // it wants a frame every tick
-	flagRetiring                   // it is about to stop
+	flagRetiring                   // it is about to stop, or being drained
 	flagDiskFails
 )
 

@@ -14,7 +14,7 @@ const (
 	handOverLimit = 120 * time.Millisecond
 	// handOverRetry is the pause between hand-overs that can wait.
 	handOverRetry = time.Second
-	// unfitFor is how long a node's disk must be slow or failing before it gives up its leads.
+	// unfitFor is how long a node must be draining, or its disk slow or failing, before it gives up its leads.
 	unfitFor = 500 * time.Millisecond
 	// steadyFor is how long the preferred leader must have been alive before it gets the lead back.
 	steadyFor = 2 * time.Second
@@ -27,9 +27,9 @@ const (
 type fitness uint8
 
 const (
-	unable   fitness = iota
-	slow             // its disk is
-	shunning         // it led lately, and a follower found it useless
+	unable    fitness = iota
+	reluctant         // its disk is slow, or its node is being drained
+	shunning          // it led lately, and a follower found it useless
 	cold
 	ready
 )
@@ -87,6 +87,9 @@ func (h *Host) Retire() {
 	}
 }
 
+// Drain makes the node lead only where no other is fit to, or ends that.
+func (h *Host) Drain(draining bool) { h.draining = draining }
+
 // Retired reports whether the node can stop unnoticed: each group that it votes in has another leader, or no
 // other live voter.
 func (h *Host) Retired() bool {
@@ -101,8 +104,8 @@ func (g *group) fitness() fitness {
 	switch {
 	case h.retiring || !g.eligible():
 		return unable
-	case h.syncLag() >= slowSync:
-		return slow
+	case !h.header().able():
+		return reluctant
 	case h.clock < g.shun.until:
 		return shunning
 	case learns && !warmer.Warm(h.now):
@@ -120,7 +123,7 @@ func (g *group) considerHandOver() {
 	preferred := g.placement.preferred()
 	switch {
 	case h.retiring || g.leaving(self): // cameras report only to the nodes of the placement
-		g.seekHeir(slow, 0)
+		g.seekHeir(reluctant, 0)
 		g.lead.handOver.retryAt = 0
 	case h.clock-h.fitAt > unfitFor:
 		g.seekHeir(cold, 0)

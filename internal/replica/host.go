@@ -39,9 +39,9 @@ type Host struct {
 	peersStale bool   // a group's members have changed
 	items      []item // reused for each frame
 
-	retiring  bool
-	fitAt     time.Duration // when this node was last able to lead
-	sinceBusy int           // ticks since a lead was last returned to its preferred node
+	retiring, draining bool
+	fitAt              time.Duration // when this node was last able to lead
+	sinceBusy          int           // ticks since a lead was last returned to its preferred node
 }
 
 // New makes a Host with no replica. Call Start next.

@@ -168,7 +168,7 @@ func (h *Host) sendFrames() {
 // header is what this node says of itself to every peer.
 func (h *Host) header() header {
 	said := header{life: h.life, syncLag: h.syncLag()}
-	if h.retiring {
+	if h.retiring || h.draining {
 		said.flags |= flagRetiring
 	}
 	if h.disk.err != nil {

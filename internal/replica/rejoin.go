@@ -94,7 +94,7 @@ func (g *group) settle(term uint64, floor position) {
 	}
 	g.restartRaft()
 	g.election.leaderlessAt = g.host.clock
-	g.election.campaignAt = g.host.clock + time.Duration(g.rank(g.member))*turn
+	g.lineUp()
 	if leaderAlive {
 		g.election.campaignAt += orderly
 	}

@@ -105,9 +105,6 @@ func (g *group) hear(s *standing) {
 		old := g.survey.standings[at]
 		news = old.Member != s.Member || old.Doubts != s.Doubts
 		g.survey.standings[at] = s
-		if old.Doubts && !s.Doubts {
-			g.hurryCampaign()
-		}
 	} else {
 		g.survey.standings = append(g.survey.standings, s)
 	}
