@@ -125,9 +125,9 @@ func (s Secrets) share(dir string) error {
 func WriteNode(dir string, secrets Secrets, state *directory.State, node directory.Node, listen Listen) error {
 	settings := Controller{Version: Version, ID: node.ID, Name: node.Name, Listen: listen, Data: "data",
 		Secret: SecretFile, Authority: AuthorityFile, Certificate: CertificateFile, History: defaultHistory}
-	for _, id := range state.Cluster.Members {
-		if member, ok := state.Node(id); ok && id != node.ID {
-			settings.Seeds = append(settings.Seeds, Seed{ID: id, Peer: member.Peer})
+	for _, other := range state.Cluster.Nodes {
+		if other.ID != node.ID && state.Whole(other.ID) {
+			settings.Seeds = append(settings.Seeds, Seed{ID: other.ID, Peer: other.Peer})
 		}
 	}
 	certificate, err := secrets.Authority.Issue(node, time.Now())

@@ -96,7 +96,11 @@ func (r *registry) ask(now time.Duration) {
 	if own.Revision == 0 {
 		r.nextAsk = now + askSoon
 	}
-	nodes := slices.Concat(own.Cluster.Members, r.core.config.Seeds)
+	// One seed joins the members, in case the copy is missing or its members have all moved.
+	nodes := slices.Clone(own.Cluster.Members)
+	if seeds := r.core.config.Seeds; len(seeds) > 0 {
+		nodes = append(nodes, seeds[r.core.config.Random.IntN(len(seeds))])
+	}
 	if r.member != nil {
 		nodes = append(nodes, r.core.config.ID)
 	}
@@ -129,6 +133,11 @@ func (r *registry) receive(from uint32, data []byte) error {
 
 func (r *registry) handle(from uint32, m message) {
 	switch {
+	case m.Ask != nil && m.Ask.Revision == 0 && r.core.Member() == nil:
+		// If every member has lost its disk, only other nodes' copies are left to recover from.
+		if own := r.copy.Load(); own.Revision > 0 && own.Whole(r.core.config.ID) {
+			r.send(from, message{Update: new(own.Since(0, from))})
+		}
 	case m.Ask != nil && r.member != nil:
 		r.member.answer(from, *m.Ask)
 	case m.Submit != nil && r.member != nil:

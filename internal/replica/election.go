@@ -181,7 +181,7 @@ func (g *group) majorityLag() (lag time.Duration, ok bool) {
 func (g *group) rank(member uint64) int {
 	var line []NodeID
 	for _, voter := range g.voters() {
-		if node := nodeOf(voter); g.takesPart(voter) && g.host.headerOf(node).able() && !g.leaving(node) {
+		if node := nodeOf(voter); g.host.Alive(node) && g.host.headerOf(node).able() && !g.leaving(node) {
 			line = append(line, node)
 		}
 	}

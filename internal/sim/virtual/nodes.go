@@ -58,7 +58,7 @@ func (n *nodes) startAll() {
 		return
 	}
 	state := p.Directory()
-	n.seeds = state.Cluster.Members
+	n.seeds = slices.DeleteFunc(state.NodeIDs(), func(id uint32) bool { return !state.Whole(id) })
 	for range p.Nodes {
 		n.all = append(n.all, &node{disk: &store.Memory{}, kept: map[int]*store.Memory{}})
 	}
