@@ -40,11 +40,11 @@ func (g *game) copyDisks(at time.Duration) {
 	}
 }
 
-// killWith spares the directory's last good disk, without which the cluster has to be restored from a backup.
+// killWith spares the last whole copy of the directory, without which the cluster has to be restored from a backup.
 func (g *game) killWith(node int, downFor time.Duration, harm damage) {
 	g.Fleet.Kill(node, downFor)
-	members := g.Plan.Directory().Cluster.Members
-	if !slices.ContainsFunc(members, func(id uint32) bool { return id != plan.ID(node) && !g.damaged[id] }) {
+	first := g.Plan.Directory()
+	if !slices.ContainsFunc(first.NodeIDs(), func(id uint32) bool { return id != plan.ID(node) && !g.damaged[id] && first.Whole(id) }) {
 		return
 	}
 	g.damaged[plan.ID(node)] = true
