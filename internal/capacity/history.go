@@ -184,6 +184,9 @@ func (h *history) steadiest(limit int, rateOf func(window) float64) measure {
 	return m
 }
 
+// full reports whether packets came at the wire's speed throughout.
+func (w window) full() bool { return w.speed > 0.9*w.arrived && w.arrived > 0.97*w.speed }
+
 // share is the part of the wire's speed that arrives, within reason.
 func (w window) share() float64 {
 	if w.speed <= w.arrived {

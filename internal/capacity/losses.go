@@ -25,13 +25,14 @@ func (l *losses) watch(now float64, lately window, queue float64, queued bool) (
 	}
 	l.buffer = max(l.buffer, queue)
 	lost := lately.lost / lately.arrived
-	if !queued {
-		l.random += (min(lost, mostRandomLoss) - l.random) / 200
-	} else if l.overflowing(lately) {
+	switch {
+	case queued && l.overflowing(lately):
 		l.buffer = l.peak
+	case !queued && !lately.full():
+		l.random += (min(lost, mostRandomLoss) - l.random) / 200
 	}
 	flooded = now > l.lastLight+floodPatience
-	if queued || lost < 3*mostRandomLoss {
+	if queued || !l.overflowing(lately) || lost < 3*mostRandomLoss && !lately.full() {
 		l.lastLight, flooded = now, false
 	}
 	return flooded

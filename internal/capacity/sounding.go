@@ -95,7 +95,8 @@ func (t *Tracker) startSounding() {
 	past.lastBase = t.base
 	t.sounding = &sounding{
 		cut: cut, started: t.now, deadline: t.now + t.queue/cut + 3*proofSpan, before: before,
-		first: t.base + t.queue, lowest: t.base + t.queue, thorough: moved < -t.margin(),
+		first: t.base + t.queue, lowest: t.base + t.queue,
+		thorough: moved < -t.margin() || t.queued == 0,
 	}
 }
 
@@ -127,9 +128,8 @@ func (t *Tracker) followSounding(s *sounding) {
 
 // level reports whether the delay stayed the same over a window, and not because the link is plainly full.
 func (t *Tracker) level(w window) bool {
-	full := w.speed > 0.9*w.arrived && w.arrived > 0.97*w.speed
 	tolerance := 0.0005 + t.history.noise/3
-	return w.span > proofSpan*0.9 && !full && !t.losses.overflowing(w) && math.Abs(w.rise) < 3*tolerance &&
+	return w.span > proofSpan*0.9 && !w.full() && !t.losses.overflowing(w) && math.Abs(w.rise) < 3*tolerance &&
 		t.history.bend(t.history.readingsIn(w.span)/2) < 2*tolerance && math.Abs(t.history.over(w.span/4).delay-w.delay) < tolerance
 }
 

@@ -76,9 +76,9 @@ func (g *gauge) add(a Arrival) {
 // place works out the link's delay from a packet, and reports whether its sender's clock is the one known.
 func (g *gauge) place(s *sender, a Arrival) bool {
 	change := a.At - a.Sent - s.offset - g.delay
-	// In a shared queue the delay grows by no more than the time between two arrivals. It falls by the time between
-	// the two packets' sending, which is short while a queue stands, and no longer than this sender's own silence.
-	if change > a.At-g.last.At+clockJump || change < -clockJump-(a.At-s.heard) || change.Abs() > forgetAfter {
+	// In a shared queue the delay grows by no more than the time between two arrivals. It can fall at any speed, and
+	// a false fall does no harm, since it only moves the scale's zero.
+	if change > a.At-g.last.At+clockJump || change.Abs() > forgetAfter {
 		s.offset += change
 		return false
 	}
