@@ -72,3 +72,19 @@ loss of 2%. For 410 ms after a new incident it drafts every 30 ms, so that bandw
 - The first loss threshold never fired. We set it for single losses, but a camera only speaks up at the second in a row.
 - We planned to let a cut camera keep its old rate until its old grant expired, since nobody else may use that
   bandwidth meanwhile. Waiting for leases turned out to cost 0.02 points on `tidewater`, so it was not built.
+
+## Slow links and slow disks stretch the short life
+
+A grant is already a commit and a round trip old when it arrives. With a 300 ms round trip, or 200 ms added to every
+node's syncs, a 350 ms rung ended before the next grant came, and cameras flapped between the top and the bottom of
+their ladders. The leader now times its commits, and one camera's echo each second, and lengthens the short rungs until
+they survive one lost grant. Nothing changes up to a round trip of about 140 ms. A brake cannot be lengthened, so
+while rungs are stretched it is sent again after the grants, dated for its arrival.
+
+| 200 cameras, a drop and an incident | lost before, % | after | ramp before, ms | after | `weighted`, % |
+| --- | --: | --: | --: | --: | --: |
+| 300 ms round trip | 17.97 | 2.37 | 700 | 870 | 13.65 |
+| every sync 200 ms slower for 20 s | 6.27 | 0.94 | 490 | 890 | 5.05 |
+| 600 ms round trip (no incident) | 61.55 | 45.36 | | | 50.89 |
+
+In the last row 300 ms of a frame's 500 are spent on the wire, and most frames are late under any policy.

@@ -45,7 +45,7 @@ func (s *Station) advanceBrake(now time.Duration) time.Duration {
 		s.sendBrakes(now, advice.Limit)
 	}
 	if s.leading && advice.Limit == 0 && float64(advice.Fill) > (1+worthEasing)*float64(s.ledger.Note.Fill) {
-		s.epoch.due = min(s.epoch.due, s.epoch.stamped+earlyRaiseGap)
+		s.epoch.within(earlyRaiseGap)
 	}
 	return actor.Never
 }

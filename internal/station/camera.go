@@ -60,12 +60,18 @@ func (c *camera) reachable(now time.Duration) bool { return c.boot != 0 && !c.si
 
 // takeReport takes an authentic report, which may still be a replay.
 func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, held time.Duration, r *wire.Report) {
+	echoes := c.nonce != 0 && r.Echo == c.nonce && now-c.challenged <= challengeLife
+	if echoes {
+		c.nonce = 0
+		s.estimator.RoundTrip(now - c.challenged)
+		s.epoch.noteRoundTrip(now - held - c.challenged)
+	}
 	if r.Boot != c.boot {
-		if !c.adopt(now, r) {
+		if !echoes {
 			s.challenge(now, c, from, r.Boot)
 			return
 		}
-		s.estimator.RoundTrip(now - c.challenged)
+		c.adopt(now, r)
 	} else if r.Clock <= c.latest {
 		if r.Clock == c.latest && from.Relayed { // it was sent both ways, and the relay works
 			c.route = from
@@ -79,7 +85,7 @@ func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, held
 	s.estimator.CameraReport(now, &c.transit, now-held-r.Clock)
 	s.brake.news = true
 	if r.Starved && c.route.Relayed && !from.Relayed { // the relay may be gone, and the top rungs are about to end
-		s.epoch.due = min(s.epoch.due, s.epoch.stamped+hurriedEpoch)
+		s.epoch.within(hurriedEpoch)
 	}
 	s.watchService(now, c, from, r.Starved, now-delay)
 	c.latest, c.route, c.heard, c.newest = r.Clock, from, now, r.Newest
@@ -95,19 +101,18 @@ func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, held
 	}
 }
 
-// adopt takes the report's boot as the camera's present one, if the report echoes a fresh challenge.
-func (c *camera) adopt(now time.Duration, r *wire.Report) bool {
-	if c.nonce == 0 || r.Echo != c.nonce || now-c.challenged > challengeLife {
-		return false
-	}
-	c.nonce, c.boot, c.clock = 0, r.Boot, clockBound{r.Clock, now}
+// adopt takes the report's boot as the camera's present one.
+func (c *camera) adopt(now time.Duration, r *wire.Report) {
+	c.boot, c.clock = r.Boot, clockBound{r.Clock, now}
 	c.route, c.transit, c.request = wire.Route{}, capacity.Transit{}, request{listed: c.request.listed}
-	return true
 }
 
-// prod asks an overdue camera for a report, so that a few lost ones do not cost it its lease.
+// prod asks an overdue camera for a report, so that a few lost ones do not cost it its lease. Now and then it
+// asks one that has just reported, to time the round trip.
 func (s *Station) prod(now time.Duration, c *camera) {
-	if c.reachable(now) && now-c.heard > overdue {
+	probe := now >= s.epoch.probeDue && now-c.heard < Epoch
+	if c.reachable(now) && (probe || now-c.heard > overdue) {
+		s.epoch.probeDue = now + probeEvery
 		s.challenge(now, c, c.route, c.boot)
 	}
 }

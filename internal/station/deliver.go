@@ -36,16 +36,20 @@ func (s *Station) sendGrants(now time.Duration, levels lease.Ladder) {
 		}
 		s.send(c.route, grant.Append(s.datagram[:0], &c.key))
 	}
+	if s.epoch.stretch > 0 && grant.Limit != 0 { // the brake in those grants will have lapsed before the next come
+		s.sendBrakes(now, grant.Limit)
+	}
 }
 
-// sendBrakes limits the station, or with 0 releases it. That only lowers rates, so it needs no entry.
+// sendBrakes limits the station, or with 0 releases it. That only lowers rates, so it needs no entry, and its
+// stamp can allow for a slow way: a camera keeps no brake for longer than lease.BrakeLife after it comes.
 func (s *Station) sendBrakes(now time.Duration, limit lease.Rate) {
 	s.brake.limit, s.brake.sent = limit, now
 	s.counts.Brakes++
 	brake := wire.Brake{Seq: s.ledger.Seq, Limit: limit}
 	for _, c := range s.cameras {
 		if c.reachable(now) {
-			brake.Boot, brake.Stamp, brake.Pause = c.boot, c.clock.at(now), c.pause.paused
+			brake.Boot, brake.Stamp, brake.Pause = c.boot, c.clock.at(now)+s.epoch.stretch, c.pause.paused
 			s.send(c.route, brake.Append(s.datagram[:0], &c.key))
 		}
 	}

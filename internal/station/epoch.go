@@ -9,38 +9,13 @@ import (
 	"example.com/tidegate/internal/ledger"
 )
 
-const (
-	// Epoch is the usual time between a station's entries.
-	Epoch = 100 * time.Millisecond
-	// hurriedEpoch is the time between entries while bandwidth comes free for a new incident.
-	hurriedEpoch = 30 * time.Millisecond
-	// leastGap lets requests that arrive together share an entry, and bounds what a flood of them costs.
-	leastGap = 5 * time.Millisecond
-
-	shortLife = 350 * time.Millisecond
-
-	// A station halves its epoch for lossyFor when, within lossWindow, more than lossyShare of its grants are the
-	// second lost in a row. That is what a loss of 2% gives.
-	lossyShare = 0.0004
-	lossWindow = 4 * time.Second
-	lossyFor   = 30 * time.Second
-)
-
-var (
-	// rungShares is how much of the bandwidth above the floors each rung divides.
-	rungShares = [lease.Rungs]float64{1, 0.9, 0.74, 0.55, 0.35, 0.16}
-	rungLives  = lease.Lives{shortLife, shortLife, shortLife, shortLife, shortLife, lease.Period}
-)
+// rungShares is how much of the bandwidth above the floors each rung divides.
+var rungShares = [lease.Rungs]float64{1, 0.9, 0.74, 0.55, 0.35, 0.16}
 
 // epoch is the leader's progress from one entry to the next.
 type epoch struct {
-	due        time.Duration
-	hurryUntil time.Duration
-	lostGrants int // since lossFrom
-	lossFrom   time.Duration
-	lossyUntil time.Duration
-	stamped    time.Duration // when the newest entry was drafted
-	inFlight   []byte        // that entry, until it is applied or leadership ends
+	cadence
+	inFlight []byte // the newest entry, until it is applied or leadership ends
 
 	draft   ledger.Entry
 	ladders []lease.Ladder
@@ -56,35 +31,6 @@ func (e *epoch) land(data []byte) bool {
 	return own
 }
 
-// hurry brings the next entry forward, and those after it until the short rungs have turned over.
-func (e *epoch) hurry(now time.Duration) {
-	e.due = min(e.due, max(now, e.stamped+leastGap))
-	e.hurryUntil = now + shortLife + 2*hurriedEpoch
-}
-
-// noteLostGrant counts a camera that missed two renewals. One more would end its short rungs.
-func (e *epoch) noteLostGrant(now time.Duration, cameras int) {
-	if now-e.lossFrom > lossWindow {
-		e.lossFrom, e.lostGrants = now, 0
-	}
-	if e.lostGrants++; float64(e.lostGrants) > max(lossyShare*float64(cameras)*float64(lossWindow/Epoch), 2) {
-		e.lossyUntil = now + lossyFor
-	}
-}
-
-// next is when the entry after one drafted now is due.
-func (e *epoch) next(now, phase time.Duration) time.Duration {
-	length := Epoch
-	if now < e.lossyUntil {
-		length /= 2
-	}
-	due := now + length - ((now-phase)%length+length)%length
-	if now < e.hurryUntil {
-		return min(due, now+hurriedEpoch)
-	}
-	return due
-}
-
 func (s *Station) advanceEpoch(now time.Duration) time.Duration {
 	e := &s.epoch
 	if !s.leading || e.inFlight != nil {
@@ -93,7 +39,7 @@ func (s *Station) advanceEpoch(now time.Duration) time.Duration {
 	if now < e.due {
 		return e.due
 	}
-	e.due = e.next(now, s.config.Phase)
+	e.schedule(now, s.config.Phase)
 	if s.ledger.Entries == 0 && !s.inventoryPending() {
 		return e.due
 	}
@@ -114,7 +60,7 @@ func (s *Station) advanceEpoch(now time.Duration) time.Duration {
 // draft decides an epoch. The one reading now fixes the entry's time and every camera's expiries.
 func (s *Station) draft(now time.Duration) *ledger.Entry {
 	entry := &s.epoch.draft
-	entry.Terms = ledger.Terms{After: s.ledger.Entries, Time: max(s.clock.Read(now), s.ledger.Time), Lives: rungLives}
+	entry.Terms = ledger.Terms{After: s.ledger.Entries, Time: max(s.clock.Read(now), s.ledger.Time), Lives: s.epoch.lives()}
 	if s.ledger.Entries == 0 {
 		s.offerLoad(now, 0)
 	}

@@ -38,6 +38,7 @@ func (s *Station) Apply(now time.Duration, seq lease.Seq, data []byte) {
 		s.estimator.Follow(entry.Note.Fill)
 		return
 	}
+	s.epoch.noteCommit(now)
 	if s.config.Recorder != nil {
 		s.config.Recorder.Committed(s.epoch.stamped, &s.ledger)
 	}

@@ -185,3 +185,20 @@ func TestLostGrantsShortenTheEpoch(t *testing.T) {
 		t.Errorf("%d entries a second, then %d", usual, lossy)
 	}
 }
+
+func TestSlowCommitsStretchTheShortRungs(t *testing.T) {
+	r := newRig(4, 8000)
+	c := r.cameras[0]
+	usual := c.newest().Lives[0]
+	for range 10 {
+		r.holdLog = true
+		r.run(200 * ms)
+		r.holdLog = false
+		r.run(10 * ms)
+	}
+	slow := c.newest().Lives[0]
+	r.run(2 * time.Second)
+	if after := c.newest().Lives[0]; usual > 350*ms || slow < lease.LessDrift(600*ms) || after != usual {
+		t.Errorf("the top rung lasts %s, then %s, then %s", usual, slow, after)
+	}
+}
