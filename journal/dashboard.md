@@ -24,7 +24,7 @@ A cookie would have needed a defence against forged requests, for a form that ra
 
 ## What the screenshots corrected
 
-The browser tests passed through all of these; only looking found them.
+No browser test would have noticed these.
 
 - A station with a silent meter showed "0.00 delivered" while its video flowed. It now shows a gap.
 - The committed line hid under the estimate, which it equals except just after a drop. It is now dashed and on top.

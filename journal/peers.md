@@ -6,8 +6,8 @@ in virtual time, on each scenario's own seed, from single runs.
 ## `equal` and `weighted` were worse than they should be
 
 These two are fully specified, so they ought to match the packet model that the design was drawn from. They lost 1 to 2
-points more on all four scenarios tried, and we took that as our fault. The time series of `drop` showed where: after each
-overflow, the loss stood at 78% when the queue had stopped dropping, and some cameras stayed dark for over 4 s.
+points more on all four scenarios tried, and we took that as our fault. The time series of `drop` showed where: cameras were
+slow to come back after each overflow, and some stayed dark for over 4 s.
 
 Our first guess was the pacer's rule for late frames, which expects 25 ms in transit where the peers' queue holds 200.
 That was a small part. The large one was what a camera did when asked for a key frame: it put the key frame behind up
@@ -50,7 +50,7 @@ takes both from the environment. Each cell is `drop` / `measured`:
 | 1 | 32.7 / 23.0 | 32.1 / 21.6 | 30.7 / 22.7 | 19.7 / 19.8 |
 
 We expected a start near the fair share to help, since GCC climbs only 8% a second. It hurts, and mostly in how the
-link is divided: flows that start into congestion are cut unevenly, and multiplicative increase never evens them out.
+link is divided. Presumably flows that start into congestion are cut unevenly, and multiplicative increase keeps them so.
 The best cell is partly luck, as a second run of it gave 17.1 / 20.6. It beats starting at the floor in principle,
 though: on a lightly loaded link that takes 43 s to reach 8 Mbps.
 

@@ -1,6 +1,6 @@
 # Varied scenarios
 
-The six scenarios that came with the design share one set of curves, 70 to 700 cameras a station and well-behaved
+The built-in scenarios share one set of curves, 70 to 700 cameras a station and well-behaved
 encoders. The first whole Tidegate lost 0.03% on `drop`, so there was little left to learn from them.
 
 ## What the generator makes
@@ -10,7 +10,7 @@ encoders. The first whole Tidegate lost 0.03% on `drop`, so there was little lef
   to hand to `compare`, or to edit by one key at a time.
 - **Logarithmic draws** for cameras, round trip and buffer. Even draws from 5 to 2,000 cameras would put 2% of
   stations below 50, and small stations turned out to be the hard ones: eight of the first ten worst had 124 or fewer.
-- **Independent troubles**, each with its own chance, so that they meet. The worst cases were nearly all pairs, such as
+- **Independent troubles**, each with its own chance, so that they meet. Most of the worst cases were pairs, such as
   a lagging encoder with repeated drops.
 - **Scarcity as capacity a camera**, mostly 0.55 to 3.5 Mbps. With much more, every policy loses nothing and "half of
   the peer's loss" compares noise. Such cases are kept rare, not removed.
@@ -19,7 +19,7 @@ encoders. The first whole Tidegate lost 0.03% on `drop`, so there was little lef
 
 Scenarios 1 to 200 at 54ba4ca: Tidegate lost 1.97% on average, `weighted`
 9.89 and `equal` 13.11. Yet all three criteria were missed: 33 scenarios were not halved, 7 were over a point behind,
-and 3 had needless pauses. Eight of the worst ten had a lagging encoder, and in those the split put nearly all the loss
+and 3 had needless pauses. Seven of the worst ten had a lagging encoder, and in those the split put nearly all the loss
 on late frames, which pointed at the camera's pacer and not at the estimator or the curves.
 
 The worst ten are ranked by points above half the peer's loss. A ratio would fill the list with cases in which both

@@ -6,14 +6,14 @@ flatter Tidegate without failing any test of Tidegate. So each choice below came
 ## Draws that no policy can move
 
 Hosts, links and the scorer may be on different machines, and each needs the truth. One random stream for each station
-was the obvious start, but a paused camera takes fewer samples, which would shift every later draw: two policies would
+is the obvious way, but a paused camera takes fewer samples, which would shift every later draw: two policies would
 meet different scenes. Instead every purpose (scene times, each scene, each event's choice of cameras, live samples,
 clips, frame sizes) forks its own SplitMix64 stream from the seed and the station's name. A camera's life becomes a list
 of phases in which nothing changes, built before the run, and nothing about the truth ever crosses a process.
 
 ## The encoder's 99%
 
-The encoder must make 99% of its target, give or take 0.3, after a leaky bucket has trimmed its frames. We first meant
+The encoder must make 99% of its target, give or take 0.3, after a leaky bucket has trimmed its frames. The obvious way is
 to scale the frames by 0.99. But the bucket takes its own share, which depends on the cadence (60,000 frames each):
 
 | fps, gop | frames that sum to the target | those times 0.99 | scale that gives 99% |
@@ -44,15 +44,15 @@ within 0.05% on S-curves, falling staircases, minimums, incidents and reboots.
 
 ## Splitting the loss
 
-The first idea was to charge each cause from its own counter (idle bits times the price, and so on). The parts would
+Each cause could be charged from its own counter (idle bits times the price, and so on). The parts would
 then not add up to the headline, and the remainder would hide exactly the surprises that we wanted to see. So the
 split is one chain of "what could the oracle have earned with this much?", from the true capacity down to the useful
 frames, and sums to the whole by construction. Its costs: a part can be negative, and the order matters. It knows only
 the waiting that a camera can see, so a raise that the ledger holds back counts as idle capacity.
 
-It paid at once. The first whole run lost 0.03% on `drop`, where the design's packet model had predicted 0.7, and we
+It paid at once. An early run lost 0.03% on `drop`, where the design's packet model had predicted 0.7, and we
 suspected the score. The split read: curves 0.12, frames 0.11, control 0.07, idle −0.27. The last is the encoder's 1%
-undershoot, refilled, at a price of about 0.3 points for each 1% of capacity, as the peers' 4% of slack (0.95 points)
+undershoot, refilled, at a price of about 0.3 points for each 1% of capacity, as the peers' 3% of slack (0.95 points)
 confirms. The stronger check was that `equal` and `weighted`, which leave nothing to tune, should reproduce that model.
 They did not at first, and [peers.md](peers.md) tells why.
 
