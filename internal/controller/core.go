@@ -42,7 +42,7 @@ type Config struct {
 
 	// SendPeer passes a message, which is valid only during the call, to the node's ReceivePeer, or drops it.
 	SendPeer func(to uint32, message []byte)
-	// Write starts store.Disk.Write and returns. The driver calls Synced when it ends. One runs at a time.
+	// Write starts a write to the store and returns. The driver calls Synced when it ends. One runs at a time.
 	Write func(batch []store.Record)
 	// Ledger, if set, opens the log in which this node records a station's ledger while it leads.
 	Ledger func(station uint32) (*record.Writer, error)

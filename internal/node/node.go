@@ -124,11 +124,8 @@ func (n *Node) openCore(options Options) (err error) {
 	if setup.Founding, err = n.readFounding(); err != nil {
 		return err
 	}
-	if n.disk, err = store.Open(filepath.Join(n.Settings.Data, "log"), n.Log); err != nil {
+	if n.disk, setup.Logs, err = store.Open(filepath.Join(n.Settings.Data, "log"), n.Log); err != nil {
 		return err
-	}
-	if setup.Logs, err = n.disk.Load(); err != nil {
-		return fmt.Errorf("read %s: %w", n.Settings.Data, err)
 	}
 	if n.loop, err = eventloop.New(); err != nil {
 		return err

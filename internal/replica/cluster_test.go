@@ -228,7 +228,7 @@ func (n *testNode) start() {
 	n.machines, n.wakeAt = map[uint32]*testMachine{}, -1
 	n.host = New(Config{Node: n.id, Random: rand.New(rand.NewPCG(n.random.Uint64(), 0)), Open: n.open,
 		Close: func(group uint32) { delete(n.machines, group) }, Send: n.send, Write: n.write})
-	logs, _ := n.disk.Load()
+	logs := n.disk.Load()
 	if err := n.host.Start(n.now, logs); err != nil {
 		n.t.Fatal(err)
 	}

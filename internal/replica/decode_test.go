@@ -9,7 +9,7 @@ import (
 )
 
 func storedLog(t testing.TB) [][]byte {
-	logs, _ := running(t, 3, 1).node(2).disk.Load()
+	logs := running(t, 3, 1).node(2).disk.Load()
 	return logs[1]
 }
 

@@ -107,6 +107,8 @@ func (g *group) peerChanged(p *peer) {
 	case nodeOf(g.leader) == p.id && !p.alive:
 		g.forgetLeader()
 		g.campaignIfDue()
+	case g.leader == 0 && !p.alive && nodeOf(g.log.vote) == p.id:
+		g.lineUp() // its ballot will never end
 	case g.leader == 0 && p.alive && slices.Contains(g.associates(), p.id):
 		g.ask(p.id)
 	}
@@ -156,7 +158,10 @@ func (g *group) campaignIfDue() {
 // awaitBallot leaves a candidate time to win, for which a majority must sync its votes.
 func (g *group) awaitBallot() {
 	h := g.host
-	wait := ballot + min(g.contested()/4, time.Second) + time.Duration(h.config.Random.Int64N(int64(ballot)))
+	wait := ballot + time.Duration(h.config.Random.Int64N(int64(ballot)))
+	if g.leader == 0 {
+		wait += min(g.contested()/4, time.Second) // the voters may be far apart
+	}
 	lag, _ := g.majorityLag()
 	g.election.campaignAt = h.clock + wait + 3*lag
 }

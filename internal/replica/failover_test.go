@@ -247,3 +247,14 @@ func TestClaimOfAReplicaThatIsBehindHoldsNothingUp(t *testing.T) {
 	}
 	c.requireGapUnder(testEpoch + tick)
 }
+
+func TestHeirThatStallsAsItTakesOverIsPassedOver(t *testing.T) {
+	c := running(t, 5, 1)
+	c.run(10 * time.Second)
+	heir := c.node(2)
+	heir.after(0, func() { heir.host.Claim(1) })
+	c.run(2*wireDelay + 1)
+	heir.paused = true
+	c.run(2 * time.Second)
+	c.requireGapUnder(failoverGap)
+}

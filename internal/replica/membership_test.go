@@ -55,7 +55,7 @@ func TestGroupsComeAndGoWhileOthersRun(t *testing.T) {
 		c.run(time.Second)
 	}
 	for _, n := range c.nodes {
-		if logs, _ := n.disk.Load(); len(logs) != 1 || len(n.machines) != 1 {
+		if logs := n.disk.Load(); len(logs) != 1 || len(n.machines) != 1 {
 			t.Fatalf("node %d has %d logs and %d machines", n.id, len(logs), len(n.machines))
 		}
 	}

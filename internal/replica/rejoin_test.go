@@ -236,7 +236,7 @@ func TestMemoryAndDiskStayFlat(t *testing.T) {
 
 func TestDiskOfAnotherNodeIsRefused(t *testing.T) {
 	c := running(t, 3, 1)
-	logs, _ := c.node(1).disk.Load()
+	logs := c.node(1).disk.Load()
 	if err := New(Config{Node: 2, Random: c.random}).Start(0, logs); err == nil || !strings.Contains(err.Error(), "node 1") {
 		t.Fatalf("got %v", err)
 	}

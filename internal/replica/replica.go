@@ -61,7 +61,7 @@ type Config struct {
 	// Send passes a frame to the peer's Host.Receive, whole and in order, or drops it. The frame is valid only
 	// during the call.
 	Send func(to NodeID, frame []byte)
-	// Write starts store.Disk.Write and returns; the driver calls Host.Synced when it ends. One runs at a time.
+	// Write starts a write to the store and returns; the driver calls Host.Synced when it ends. One runs at a time.
 	Write func(batch []store.Record)
 }
 

@@ -7,7 +7,7 @@ import (
 	"syscall"
 )
 
-// Memory is a Disk for virtual time; the zero value is an empty one. The driver calls Write when the simulated
+// Memory is a disk for virtual time; the zero value is an empty one. The driver calls Write when the simulated
 // sync ends, so a slow disk is a later call, and a crash before then loses the batch.
 type Memory struct {
 	// Full makes every Write fail.
@@ -16,10 +16,10 @@ type Memory struct {
 	logs Logs
 }
 
-// Load implements Disk.
-func (m *Memory) Load() (Logs, error) { return m.Clone().logs, nil }
+// Load reads all that is stored.
+func (m *Memory) Load() Logs { return m.Clone().logs }
 
-// Write implements Disk.
+// Write stores the batch, and keeps its records' Data.
 func (m *Memory) Write(batch []Record) error {
 	if m.Full {
 		return syscall.ENOSPC

@@ -11,11 +11,3 @@ type Record struct {
 
 // Logs holds each group's records, oldest first.
 type Logs map[uint32][][]byte
-
-// Disk is where logs are kept. One goroutine uses it at a time.
-type Disk interface {
-	// Load reads everything that is stored.
-	Load() (Logs, error)
-	// Write stores all of the batch or none of it, and returns once it is synced. It may keep the records' Data.
-	Write(batch []Record) error
-}

@@ -62,7 +62,7 @@ func TestHeavyControlLossGivesNoRateBelowTheFloorAndRatesRecover(t *testing.T) {
 	for at := 5 * second; at < 25*second; at += second {
 		s.demandLeased(at, storyCameras)
 	}
-	s.demandFilled(23*second)
+	s.demandFilled(23 * second)
 }
 
 func TestAHundredLeasePeriodsPassWithoutALapse(t *testing.T) {
@@ -70,7 +70,7 @@ func TestAHundredLeasePeriodsPassWithoutALapse(t *testing.T) {
 	if lapse, unleased := score.OrZero(s.summary.LapseMs.Max), score.OrZero(s.summary.UnleasedCameraS); lapse > 0 || unleased > 0 {
 		t.Errorf("the longest lapse is %g ms, and cameras were unleased for %g s", lapse, unleased)
 	}
-	s.demandFilled(300*second)
+	s.demandFilled(300 * second)
 }
 
 // A request that reaches only followers is answered. The checker would see a grant that one of them made up.
@@ -91,7 +91,7 @@ func TestALeaderThatWakesAfterAnElectionChangesNothing(t *testing.T) {
 				}
 			}
 			s.demandAnswers(1, record.Granted)
-			s.demandFilled(11*second)
+			s.demandFilled(11 * second)
 		})
 	}
 }
@@ -103,7 +103,7 @@ func TestADeadCamerasShareReturnsThroughFailoverAfterFailover(t *testing.T) {
 	}
 	s := newStory(t, "14s", steadyLink, events).finish()
 	s.demandLeased(13900*time.Millisecond, storyCameras-1)
-	s.demandFilled(13900*time.Millisecond)
+	s.demandFilled(13900 * time.Millisecond)
 }
 
 // The muted camera never hears that it is cut, and sends on. The checker would see its bandwidth go to the others.
@@ -111,7 +111,7 @@ func TestALostCutDoesNotDoubleBookTheLink(t *testing.T) {
 	s := newStory(t, "10s", steadyLink, `{at: 5s, do: mute, station: s, group: first, for: 5s},
 		{at: 5s, do: incident, station: s, group: rest, for: 5s}`).finish()
 	s.demandAnswers(storyCameras-1, record.Granted)
-	s.demandFilled(9*second)
+	s.demandFilled(9 * second)
 	if s.summary.OverflowPackets > 0 {
 		t.Errorf("the queue dropped %d packets", s.summary.OverflowPackets)
 	}
@@ -120,5 +120,5 @@ func TestALostCutDoesNotDoubleBookTheLink(t *testing.T) {
 func TestCapacityFarBelowWhatIsLeasedGivesNoNonsenseGrant(t *testing.T) {
 	s := newStory(t, "16s", "capacity: [[0s, 24], [5s, 24], [5.001s, 1], [9s, 1], [9.001s, 24]]", "").finish()
 	s.demandSaneGrants()
-	s.demandFilled(15*second)
+	s.demandFilled(15 * second)
 }

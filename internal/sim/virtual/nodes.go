@@ -80,23 +80,21 @@ func (n *nodes) Start(index int, faults controller.Faults) {
 	this.starts++
 	this.faults = faults
 	started := &life{process: w.Network.NewProcess(), streams: map[*life]actor.Pipe{}}
-	logs, err := this.disk.Load()
-	if err == nil {
-		started.core, err = controller.New(n.Now(), started.process, controller.Config{
-			ID: id, Control: about.Control, Secret: w.Plan.Secret, Logs: logs, Founding: this.founding, Faults: faults,
-			Seeds:    slices.DeleteFunc(slices.Clone(n.seeds), func(seed uint32) bool { return seed == id }),
-			Random:   rand.New(rand.NewPCG(w.Plan.Scenario.Seed, uint64(id)<<32|this.starts)),
-			Log:      n.log.With("node", about.Name),
-			SendPeer: func(to uint32, message []byte) { n.send(started, id, plan.Index(to), message) },
-			Write:    func(batch []store.Record) { n.write(index, started, batch) },
-			Ledger: func(station uint32) (*record.Writer, error) {
-				ledger, err := w.machine.Ledger(station, about.Name)
-				n.ledgers = append(n.ledgers, ledger)
-				return ledger, err
-			},
-			OnLeadership: func(l controller.Leadership) { w.Fleet.Leadership(index, plan.Index(l.Station), l.Leads, l.Term) },
-		})
-	}
+	var err error
+	started.core, err = controller.New(n.Now(), started.process, controller.Config{
+		ID: id, Control: about.Control, Secret: w.Plan.Secret, Logs: this.disk.Load(), Founding: this.founding, Faults: faults,
+		Seeds:    slices.DeleteFunc(slices.Clone(n.seeds), func(seed uint32) bool { return seed == id }),
+		Random:   rand.New(rand.NewPCG(w.Plan.Scenario.Seed, uint64(id)<<32|this.starts)),
+		Log:      n.log.With("node", about.Name),
+		SendPeer: func(to uint32, message []byte) { n.send(started, id, plan.Index(to), message) },
+		Write:    func(batch []store.Record) { n.write(index, started, batch) },
+		Ledger: func(station uint32) (*record.Writer, error) {
+			ledger, err := w.machine.Ledger(station, about.Name)
+			n.ledgers = append(n.ledgers, ledger)
+			return ledger, err
+		},
+		OnLeadership: func(l controller.Leadership) { w.Fleet.Leadership(index, plan.Index(l.Station), l.Leads, l.Term) },
+	})
 	if err != nil {
 		started.process.Kill()
 		n.failure = errors.Join(n.failure, fmt.Errorf("node %s cannot start at %v: %w", about.Name, w.Now(), err))
