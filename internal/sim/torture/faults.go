@@ -47,6 +47,7 @@ var faultKinds = []faultKind{
 	{"kill_relay", killRelay},
 	{"attack", attack},
 	{"inventory", changeInventory},
+	{"operator_incident", orderIncident},
 	{"membership", changeMembers},
 	{"recover", loseMajority},
 }

@@ -46,6 +46,7 @@ type game struct {
 	damaged   map[uint32]bool                   // nodes that have lost a disk
 	edits     []edit                            // all that were tried
 	confirmed []edit
+	ordered   []int // stations with a confirmed incident
 	drained   []uint32
 }
 
@@ -103,6 +104,7 @@ func (g *game) play(t *Trial, records record.Store, log slog.Handler) (err error
 	if !t.majorityLost { // which may take confirmed changes with it
 		g.demandConfirmedChanges()
 		g.demandDrained()
+		g.demandOrderedIncidents()
 	}
 	g.RunUntil(g.Plan.End())
 	_, err = g.Close()

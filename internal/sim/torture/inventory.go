@@ -66,28 +66,35 @@ func (e edit) draft(state *directory.State) (*directory.Change, error) {
 // demandConfirmedChanges looks for each confirmed change in the ledger of every replica of its station.
 func (g *game) demandConfirmedChanges() {
 	for _, e := range g.confirmed {
-		replicas := 0
-		for node, about := range g.Plan.Nodes {
-			core := g.Core(node)
-			if core == nil || core.Station(plan.ID(e.station)) == nil || !core.Directory().Station(plan.ID(e.station)).Hosted(plan.ID(node)) {
-				continue
-			}
-			replicas++
-			added, stays := false, false
-			core.Station(plan.ID(e.station)).VisitCameras(core.Local(g.Network.Now()), func(c *station.CameraStatus) {
-				added, stays = added || c.Name == e.adds, stays || c.Group == leaver
-			})
-			if !added || e.removes && stays {
-				g.fail("node %s lacks the confirmed inventory change %+v", about.Name, e)
-			}
-		}
-		if replicas == 0 {
-			g.fail("no node has the confirmed inventory change %+v", e)
-		}
+		g.demandOfReplicas(e.station, fmt.Sprintf("the confirmed inventory change %+v", e), func(cameras []station.CameraStatus) bool {
+			added := slices.ContainsFunc(cameras, func(c station.CameraStatus) bool { return c.Name == e.adds })
+			stays := slices.ContainsFunc(cameras, func(c station.CameraStatus) bool { return c.Group == leaver })
+			return added && (!e.removes || !stays)
+		})
 	}
 	for node, about := range g.Plan.Nodes {
 		if core := g.Core(node); core != nil && core.Diverged() {
 			g.fail("node %s says that the directory has lost confirmed changes", about.Name)
 		}
+	}
+}
+
+// demandOfReplicas fails the trial unless a station has replicas, and the ledger of each has something.
+func (g *game) demandOfReplicas(index int, what string, has func([]station.CameraStatus) bool) {
+	id, replicas := plan.ID(index), 0
+	for node, about := range g.Plan.Nodes {
+		core := g.Core(node)
+		if core == nil || core.Station(id) == nil || !core.Directory().Station(id).Hosted(plan.ID(node)) {
+			continue
+		}
+		replicas++
+		var cameras []station.CameraStatus
+		core.Station(id).VisitCameras(core.Local(g.Network.Now()), func(c *station.CameraStatus) { cameras = append(cameras, *c) })
+		if !has(cameras) {
+			g.fail("node %s lacks %s", about.Name, what)
+		}
+	}
+	if replicas == 0 {
+		g.fail("no node has %s", what)
 	}
 }
