@@ -48,16 +48,21 @@ func (s *site) awaitAgent() {
 // load is fleets of cameras, a station each.
 type load []*clustertest.Fleet
 
-func (s *site) addLoad() (fleets load) {
+// saveSheets describes the stations NAME-0, NAME-1 and so on, with 250 cameras each.
+func (s *site) saveSheets(name string, count int) {
 	stationSheet, cameraSheet := []string{"name,max_mbps"}, []string{"station,name"}
-	for i := range *stations {
-		stationSheet = append(stationSheet, fmt.Sprintf("load-%d,600", i))
+	for i := range count {
+		stationSheet = append(stationSheet, fmt.Sprintf("%s-%d,600", name, i))
 		for camera := range 250 {
-			cameraSheet = append(cameraSheet, fmt.Sprintf("load-%d,camera-%d", i, camera))
+			cameraSheet = append(cameraSheet, fmt.Sprintf("%s-%d,camera-%d", name, i, camera))
 		}
 	}
-	s.save("load-stations.csv", strings.Join(stationSheet, "\n"))
-	s.save("load-cameras.csv", strings.Join(cameraSheet, "\n"))
+	s.save(name+"-stations.csv", strings.Join(stationSheet, "\n"))
+	s.save(name+"-cameras.csv", strings.Join(cameraSheet, "\n"))
+}
+
+func (s *site) addLoad() (fleets load) {
+	s.saveSheets("load", *stations)
 	s.do("tidegate apply --stations ../load-stations.csv --cameras ../load-cameras.csv")
 	for i := range *stations {
 		fleets = append(fleets, s.start(fmt.Sprint("load-", i)))

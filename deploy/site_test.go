@@ -67,7 +67,7 @@ func newSite(t *testing.T) *site {
 		_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) // and every service that it started
 		_ = shell.Wait()
 		if t.Failed() {
-			logs, _ := exec.Command("sh", "-c", "tail -n 30 "+s.machines+"/*/run/*.log").CombinedOutput()
+			logs, _ := exec.Command("sh", "-c", "grep -hv audit "+s.machines+"/*/run/*.log | sort | tail -n 3000").CombinedOutput()
 			t.Logf("%s", logs)
 		}
 	})

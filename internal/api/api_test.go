@@ -84,6 +84,7 @@ func TestApplyIsAllOrNothingOnAnyNode(t *testing.T) {
 	shown := call[api.ApplyResult](c.via(3), "POST /v1/inventory", request)
 	bad := api.ApplyRequest{Wish: directory.Wish{Cameras: append(request.Cameras, directory.CameraRow{Source: "c.csv:9", Station: "dock", Name: "x"})}}
 	c.via(3).refused("POST /v1/inventory", bad, http.StatusUnprocessableEntity, "c.csv:9")
+	c.via(3).refused("POST /v1/inventory", map[string]any{"cameras": request.Cameras, "dryrun": true}, http.StatusUnprocessableEntity, "dryrun")
 	if got := call[directory.Wish](c.via(1), "GET /v1/inventory", nil); shown.Applied || len(shown.Differences) != 1 || len(got.Cameras) != 5 {
 		t.Fatalf("shown %+v, and there are %d cameras", shown, len(got.Cameras))
 	}

@@ -1,7 +1,9 @@
 package api
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -25,6 +27,14 @@ type ApplyRequest struct {
 	Prune      bool    `json:"prune,omitempty" doc:"Remove what a list that is not empty leaves out."`
 	DryRun     bool    `json:"dry_run,omitempty"`
 	IfRevision *uint64 `json:"if_revision,omitempty" doc:"Refuse with 409 unless the inventory is still at this revision, as a dry run gave it."`
+}
+
+// UnmarshalJSON refuses unknown fields, lest a misspelt dry_run go unnoticed.
+func (r *ApplyRequest) UnmarshalJSON(data []byte) error {
+	type plain ApplyRequest
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	decoder.DisallowUnknownFields()
+	return decoder.Decode((*plain)(r))
 }
 
 // ApplyResult is the difference that a request makes.
@@ -62,7 +72,7 @@ func (s *Server) mountInventory() {
 			return state.Export()
 		})
 	Handle(s, Route{Method: http.MethodPost, Path: "/v1/inventory", ID: "apply", Role: directory.Operate,
-		Summary: "Add, change or remove stations and cameras", MaxBytes: maxInventoryBytes}, s.apply)
+		Summary: "Add, change or remove stations and cameras", Bulk: maxInventoryBytes}, s.apply)
 }
 
 func (s *Server) apply(ctx context.Context, in *Body[ApplyRequest]) (result ApplyResult, err error) {

@@ -70,7 +70,9 @@ type Route struct {
 	Method, Path string
 	ID, Summary  string
 	Role         directory.Role // the least that may call it; empty needs no token
-	MaxBytes     int64          // of the request's body; 1 MiB by default
+	// Bulk allows a body of this many bytes, not 1 MiB. Checking it against the schema would take seconds, so its
+	// type and its handler must check it.
+	Bulk int64
 }
 
 // Body is the input of an operation that takes only a JSON body.
@@ -88,7 +90,7 @@ func Handle[In, Out any](s *Server, route Route, handler func(context.Context, *
 // Operation is for an operation that Handle cannot express, to be passed to huma.Register.
 func (s *Server) Operation(route Route) huma.Operation {
 	operation := huma.Operation{Method: route.Method, Path: route.Path, OperationID: route.ID, Summary: route.Summary,
-		MaxBodyBytes: route.MaxBytes, BodyReadTimeout: bodyTimeout}
+		MaxBodyBytes: route.Bulk, SkipValidateBody: route.Bulk > 0, BodyReadTimeout: bodyTimeout}
 	if route.Role != "" {
 		operation.Security = []map[string][]string{{"token": {string(route.Role)}}}
 		operation.Middlewares = huma.Middlewares{s.authorize(route.Role)}

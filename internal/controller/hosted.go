@@ -36,7 +36,14 @@ func (h *hosted) Obstacle() replica.Obstacle { return h.core.replicas.Obstacle(h
 
 func (h *hosted) Claim() { h.core.replicas.Claim(h.id) }
 
-func (h *hosted) Send(to wire.Route, datagram []byte) { h.core.relays.Send(h.id, to, datagram) }
+func (h *hosted) Send(to wire.Route, datagram []byte) {
+	if load := &h.core.load; load.flooded() {
+		if header, _ := wire.Peek(datagram); header.Kind == wire.KindChallenge && !load.mayReply() {
+			return
+		}
+	}
+	h.core.relays.Send(h.id, to, datagram)
+}
 
 func (h *hosted) Apply(now time.Duration, seq lease.Seq, data []byte) {
 	h.Station.Apply(now, seq, data)

@@ -8,6 +8,8 @@ const (
 	// A run of fullTurns turns with fullTurn datagrams each means that the socket is not being emptied.
 	fullTurn  = 200
 	fullTurns = 16
+	// floodReplies is how many strangers are answered in such a turn.
+	floodReplies = 16
 	// shedFor is how long after the last such sign the node goes on shedding.
 	shedFor = 500 * time.Millisecond
 )
@@ -15,6 +17,7 @@ const (
 // load tells from the driver's behaviour whether the node keeps up. A turn is one call of Advance.
 type load struct {
 	received   int // datagrams, in this turn
+	replies    int // to strangers, in this turn
 	full       int
 	until      time.Duration
 	overloaded bool
@@ -24,14 +27,24 @@ func (l *load) turn(now time.Duration) {
 	if l.full++; l.received < fullTurn {
 		l.full = 0
 	}
-	if l.full >= fullTurns {
+	if l.flooded() {
 		l.until = now + shedFor
 	}
-	l.received, l.overloaded = 0, now < l.until
+	l.received, l.replies, l.overloaded = 0, 0, now < l.until
 }
 
 func (l *load) timer(now, due time.Duration) {
 	if now-due > lateTimer {
 		l.until = now + shedFor
 	}
+}
+
+// flooded tells whether the socket has been full for a while.
+func (l *load) flooded() bool { return l.full >= fullTurns }
+
+// mayReply rations challenges and placements during a flood. Any replayed report earns one of each, and sending
+// costs several times more than reading, so without a ration the socket would overflow.
+func (l *load) mayReply() bool {
+	l.replies++
+	return !l.flooded() || l.replies <= floodReplies
 }
