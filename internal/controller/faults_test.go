@@ -35,10 +35,36 @@ func TestOverloadNeedsALateTimerOrARunOfFullTurns(t *testing.T) {
 	if turns(0, 1, 10*fullTurn) || turns(0, 1000, 10) {
 		t.Error("one burst counted as overload")
 	}
-	if !turns(0, fullTurns, fullTurn) || turns(shedFor, 1, 0) {
+	if !turns(0, overloadTurns, fullTurn) || turns(calmAfter, 1, 0) {
 		t.Error("a socket that stays full should count, until it has been quiet for a while")
 	}
 	if l.timer(time.Minute, time.Minute-2*lateTimer); !turns(time.Minute, 1, 0) {
 		t.Error("a late timer did not count")
+	}
+}
+
+func TestRepliesAreRationedForAsLongAsAFloodAsksForThem(t *testing.T) {
+	var l load
+	turn := func(now time.Duration, received int) (answered int) {
+		for l.received = 0; l.received < received; l.received++ {
+			if l.mayReply() {
+				answered++
+			}
+		}
+		l.turn(now)
+		return answered
+	}
+	for range floodTurns {
+		if answered := turn(0, fullTurn); answered != fullTurn {
+			t.Fatalf("only %d of a burst were answered", answered)
+		}
+	}
+	for now := time.Duration(0); now < 10*calmAfter; now += time.Millisecond {
+		if answered := turn(now, fullTurn/2); answered != floodReplies {
+			t.Fatalf("%d were answered at %v", answered, now)
+		}
+	}
+	if turn(time.Minute, 0); turn(time.Minute, fullTurn) != fullTurn {
+		t.Error("the ration outlasted the flood")
 	}
 }

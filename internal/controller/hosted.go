@@ -37,7 +37,7 @@ func (h *hosted) Obstacle() replica.Obstacle { return h.core.replicas.Obstacle(h
 func (h *hosted) Claim() { h.core.replicas.Claim(h.id) }
 
 func (h *hosted) Send(to wire.Route, datagram []byte) {
-	if load := &h.core.load; load.flooded() {
+	if load := &h.core.load; load.flooded {
 		if header, _ := wire.Peek(datagram); header.Kind == wire.KindChallenge && !load.mayReply() {
 			return
 		}

@@ -188,7 +188,7 @@ func (r *registry) follow(state *directory.State, first bool) {
 		case here || station.Hosted(r.core.config.ID):
 			// A node that fetches its first copy may have lost its disk, so it cannot tell which stations are new.
 			if !station.Moved && (first || old.Revision > 0 && int(station.ID) > len(old.Stations)) {
-				r.core.stations.created[station.ID] = true
+				r.core.stations.create(station.ID, !first && station.Nodes[0] == r.core.config.ID)
 			}
 			r.core.stations.refresh(station.ID)
 		}

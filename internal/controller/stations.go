@@ -19,17 +19,21 @@ const (
 	phaseGap = station.Epoch / phases
 	// refreshesPerTurn spreads the unpacking of a large inventory change between other work.
 	refreshesPerTurn = 4
+	// foundingGap spreads the births of a running cluster's new stations, each of which costs all its nodes a moment.
+	foundingGap = 50 * time.Millisecond
 )
 
 // stations holds the node's replicas of stations, and advances only those that have work.
 type stations struct {
-	core      *Core
-	byID      map[uint32]*hosted
-	timers    timers
-	incidents map[uint32][]string // see TakeIncidents
-	touched   []*hosted           // called since they last advanced
-	stale     []uint32            // whose inventory or placement may have changed in the node's copy of the directory
-	created   map[uint32]bool     // those of stale whose creation this node has just seen
+	core         *Core
+	byID         map[uint32]*hosted
+	timers       timers
+	incidents    map[uint32][]string // see TakeIncidents
+	touched      []*hosted           // called since they last advanced
+	stale        []uint32            // whose inventory or placement may have changed in the node's copy of the directory
+	created      map[uint32]bool     // those of stale whose creation this node has just seen
+	unfounded    []uint32            // created, and waiting for this node to found them
+	nextFounding time.Duration
 }
 
 func newStations(core *Core) stations {
@@ -94,11 +98,23 @@ func (s *stations) close(id uint32) {
 
 func (s *stations) refresh(id uint32) { s.stale = append(s.stale, id) }
 
+// create notes that a station is new. With paced, it waits its turn to be founded.
+func (s *stations) create(id uint32, paced bool) {
+	s.created[id] = true
+	if paced {
+		s.unfounded = append(s.unfounded, id)
+	}
+}
+
 func (s *stations) touchedAny() bool { return len(s.touched) > 0 }
 
 // advance serves the stations that have heard something, such as a meter's report or an incident request, and then
 // those whose timers are due.
 func (s *stations) advance(now time.Duration) {
+	if len(s.unfounded) > 0 && now >= s.nextFounding { // the replicas' own tick comes more often
+		s.refresh(s.unfounded[0])
+		s.unfounded, s.nextFounding = s.unfounded[1:], now+foundingGap
+	}
 	for range min(len(s.stale), refreshesPerTurn) {
 		s.takeEntry(s.stale[0])
 		s.stale = s.stale[1:]
@@ -119,7 +135,7 @@ func (s *stations) advance(now time.Duration) {
 
 func (s *stations) takeEntry(id uint32) {
 	entry := s.core.Directory().Station(id)
-	if entry == nil {
+	if entry == nil || slices.Contains(s.unfounded, id) {
 		return
 	}
 	wanted := placement(entry.Nodes, s.created[id])
