@@ -67,7 +67,7 @@ func newSite(t *testing.T) *site {
 		_ = syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) // and every service that it started
 		_ = shell.Wait()
 		if t.Failed() {
-			logs, _ := exec.Command("sh", "-c", "grep -hv audit "+s.machines+"/*/run/*.log | sort | tail -n 3000").CombinedOutput()
+			logs, _ := exec.Command("sh", "-c", "grep -hv audit "+s.machines+"/*/run/*.log | sort | tail -n 200").CombinedOutput()
 			t.Logf("%s", logs)
 		}
 	})
@@ -111,12 +111,18 @@ func (s *site) save(name, text string) {
 	}
 }
 
-// destroy kills the node at 10.0.0.N, and leaves an empty machine.
-func (s *site) destroy(n int) {
-	machine := filepath.Join(s.machines, fmt.Sprint(s.subnet, n))
+// signal is sent to the node at 10.0.0.N. It returns that machine's directory.
+func (s *site) signal(n int, signal syscall.Signal) (machine string) {
+	machine = filepath.Join(s.machines, fmt.Sprint(s.subnet, n))
 	pid := must(strconv.Atoi(strings.TrimSpace(string(must(os.ReadFile(machine + "/run/tidegate-controller.pid"))))))
-	if err := syscall.Kill(pid, syscall.SIGKILL); err != nil {
+	if err := syscall.Kill(pid, signal); err != nil {
 		s.t.Fatal(err)
 	}
+	return machine
+}
+
+// destroy kills a node, and leaves an empty machine.
+func (s *site) destroy(n int) {
+	machine := s.signal(n, syscall.SIGKILL)
 	clustertest.Eventually(s.t, func() error { return os.RemoveAll(machine) })
 }

@@ -9,8 +9,10 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -94,5 +96,31 @@ func TestAFloodStarvesNoCamera(t *testing.T) {
 		time.Sleep(2 * lease.Period)
 		answers := ask[api.IncidentAnswers](s, "incident raise load-0 --all --for 1s")
 		fleets.demandLeases(t, fmt.Sprintf("%s at %.0f a second to each node, %d of 250 incidents granted", name, stop(), answers.Done))
+	}
+}
+
+func TestIncidentsAreAnsweredWhileALeaderHangs(t *testing.T) {
+	s, fleets := loadedSite(t)
+	raise := func(during string) (granted int) {
+		started := time.Now()
+		answers := ask[api.IncidentAnswers](s, "incident raise load-0 --all --for 1s")
+		t.Logf("%s: %d granted and %d refused in %d ms, the command's start included", during, answers.Done, answers.Refused, time.Since(started).Milliseconds())
+		if len(answers.Cameras) != 250 {
+			t.Errorf("%s: %d of 250 cameras were answered", during, len(answers.Cameras))
+		}
+		return answers.Done
+	}
+	raise("healthy")
+	leader := must(strconv.Atoi(ask[api.Status](s, "status load-0").Stations[0].Leader[1:]))
+	s.signal(leader, syscall.SIGSTOP)
+	raise("the leader has just hung")
+	fleets.demandLeases(t, "a leader's hanging")
+	for node := 1; node <= *nodes; node++ {
+		if node != leader%*nodes+1 {
+			s.signal(node, syscall.SIGSTOP)
+		}
+	}
+	if raise("no majority") > 0 {
+		t.Error("an incident was granted without a majority")
 	}
 }

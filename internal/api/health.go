@@ -42,7 +42,7 @@ func (s *Server) ready(now time.Duration, core *controller.Core) error {
 	}
 	var behind int
 	for _, station := range state.Live() {
-		if station.Hosted(self) && !(core.Votes(station.ID) && core.Station(station.ID).Warm(core.Local(now))) {
+		if station.Hosted(self) && (!core.Votes(station.ID) || !core.Station(station.ID).Warm(core.Local(now))) {
 			behind++
 		}
 	}

@@ -77,8 +77,8 @@ func (c Cluster) Write(dir string) error {
 		role directory.Role
 	}{{OperateClientFile, directory.Operate}, {ReadClientFile, directory.Read}} {
 		name, secret := string(client.role), NewTokenSecret()
-		others := slices.DeleteFunc(slices.Clone(state.Cluster.Tokens), func(t directory.Token) bool { return t.Name == name })
-		state.Cluster.Tokens = append(others, directory.NewToken(name, client.role, secret))
+		state.Cluster.Tokens = slices.DeleteFunc(slices.Clone(state.Cluster.Tokens), func(t directory.Token) bool { return t.Name == name })
+		state.Cluster.Tokens = append(state.Cluster.Tokens, directory.NewToken(name, client.role, secret))
 		settings := Client{Version: Version, Servers: c.servers(), Token: secret, Authority: AuthorityFile}
 		if err := Save(filepath.Join(dir, client.file), settings); err != nil {
 			return err

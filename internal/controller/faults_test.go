@@ -3,6 +3,8 @@ package controller
 import (
 	"testing"
 	"time"
+
+	"example.com/tidegate/internal/wire"
 )
 
 func TestADriftingClockIsContinuousAndWakesNoEarlier(t *testing.T) {
@@ -47,7 +49,7 @@ func TestRepliesAreRationedForAsLongAsAFloodAsksForThem(t *testing.T) {
 	var l load
 	turn := func(now time.Duration, received int) (answered int) {
 		for l.received = 0; l.received < received; l.received++ {
-			if l.mayReply() {
+			if l.mayReply(wire.Route{}) {
 				answered++
 			}
 		}

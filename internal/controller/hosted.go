@@ -38,7 +38,7 @@ func (h *hosted) Claim() { h.core.replicas.Claim(h.id) }
 
 func (h *hosted) Send(to wire.Route, datagram []byte) {
 	if load := &h.core.load; load.flooded {
-		if header, _ := wire.Peek(datagram); header.Kind == wire.KindChallenge && !load.mayReply() {
+		if header, _ := wire.Peek(datagram); header.Kind == wire.KindChallenge && !load.mayReply(to) {
 			return
 		}
 	}

@@ -1,6 +1,10 @@
 package controller
 
-import "time"
+import (
+	"time"
+
+	"example.com/tidegate/internal/wire"
+)
 
 const (
 	// lateTimer is how late a station's timer may run before the node counts as overloaded.
@@ -47,10 +51,12 @@ func (l *load) timer(now, due time.Duration) {
 }
 
 // mayReply rations challenges and placements during a flood. Any replayed report earns one of each, and sending
-// costs several times more than reading, so without a ration the socket would overflow.
-func (l *load) mayReply() bool {
-	if l.flooded {
-		l.replies++
+// costs several times more than reading, so without a ration the socket would overflow. Replies through a relay
+// are bundled, and so cheap.
+func (l *load) mayReply(to wire.Route) bool {
+	if !l.flooded || to.Relayed {
+		return true
 	}
+	l.replies++
 	return l.replies <= floodReplies
 }

@@ -12,6 +12,8 @@ import (
 const (
 	// askEvery bounds how long a change takes to reach a node that is not a member of the directory group.
 	askEvery = 250 * time.Millisecond
+	// askGap is the least time between questions from all nodes together, which on site may be thousands.
+	askGap = 2 * time.Millisecond
 	// askSoon is the pace of a node that has no copy, and so cannot work.
 	askSoon = 50 * time.Millisecond
 	// doubtsForAlarm outlasts a deposed leader, which may honestly be behind.
@@ -92,7 +94,7 @@ func (r *registry) position() position {
 
 func (r *registry) ask(now time.Duration) {
 	own := r.copy.Load()
-	r.nextAsk = now + askEvery
+	r.nextAsk = now + max(askEvery, time.Duration(len(own.Cluster.Nodes))*askGap)
 	if own.Revision == 0 {
 		r.nextAsk = now + askSoon
 	}

@@ -25,7 +25,7 @@ func TestAChangeAppliesOnceAndOnlyToItsBase(t *testing.T) {
 	if after, outcome := state.Apply(rival); outcome != directory.Conflict || after != state {
 		t.Errorf("a rival gave outcome %d, or changed something", outcome)
 	}
-	if len(camerasOf(base, "harbour")) != 3 || len(base.Audit) != 0 {
+	if len(harbourCameras(base)) != 3 || len(base.Audit) != 0 {
 		t.Error("an earlier state changed")
 	}
 }
@@ -76,7 +76,7 @@ func TestLostChangesAreNoticedAndCanBeTakenBack(t *testing.T) {
 		if !ok || !mended.Descends(kept.Revision, kept.Head()) || !reflect.DeepEqual(own, mended.CopyFor(1)) {
 			t.Fatalf("%s: the node does not follow the mended directory", want)
 		}
-		if got := camerasOf(mended, "harbour")[3].Name; got != want || (mended.StationNamed("dock") != nil) != (keep == kept) {
+		if got := harbourCameras(mended)[3].Name; got != want || (mended.StationNamed("dock") != nil) != (keep == kept) {
 			t.Errorf("%s: got camera %s and the stations %v", want, got, mended.Live())
 		}
 		if mended.Station(1).Version <= kept.Station(1).Version {
@@ -98,7 +98,7 @@ func TestARestoredClusterOutranksTheOldOne(t *testing.T) {
 			t.Errorf("an old machine could pass for node %d", id)
 		}
 	}
-	if !reflect.DeepEqual(camerasOf(restored, "harbour"), camerasOf(saved, "harbour")) || len(saved.Station(1).Nodes) != 3 {
+	if !reflect.DeepEqual(harbourCameras(restored), harbourCameras(saved)) || len(saved.Station(1).Nodes) != 3 {
 		t.Error("the cameras, or the saved state, changed")
 	}
 }

@@ -68,8 +68,8 @@ func grant(t *testing.T, state *directory.State, wish directory.Wish, prune bool
 	return commit(t, state, must(state.Plan(wish, prune)).Change)
 }
 
-func camerasOf(state *directory.State, station string) []inventory.Camera {
-	return must(state.StationNamed(station).Inventory()).Cameras
+func harbourCameras(state *directory.State) []inventory.Camera {
+	return must(state.StationNamed("harbour").Inventory()).Cameras
 }
 
 func TestPlanListsTheDifferences(t *testing.T) {
@@ -115,7 +115,7 @@ func TestPlanNamesWhatIsWrong(t *testing.T) {
 func TestIDsAreNeverReusedSoOldKeysStayVoid(t *testing.T) {
 	state := grant(t, harbour(), directory.Wish{Stations: []directory.StationRow{station("harbour", 100)}, Cameras: camerasAt("harbour", "a")}, true)
 	state = grant(t, state, directory.Wish{Stations: []directory.StationRow{station("quay", 10)}, Cameras: camerasAt("harbour", "c")}, false)
-	if camera, quay := camerasOf(state, "harbour")[1], state.StationNamed("quay"); camera.ID != 4 || quay.ID != 3 {
+	if camera, quay := harbourCameras(state)[1], state.StationNamed("quay"); camera.ID != 4 || quay.ID != 3 {
 		t.Errorf("the camera came back as %d and the station as %d", camera.ID, quay.ID)
 	}
 }
@@ -132,7 +132,7 @@ func TestApplyingAnExportChangesNothingAndKeepsRevocations(t *testing.T) {
 		t.Errorf("differences: %v", plan.Differences)
 	}
 	export.Cameras[1].Weight = new(3.0)
-	if b := camerasOf(grant(t, state, export, true), "harbour")[1]; !b.Revoked || b.Weight != 3 {
+	if b := harbourCameras(grant(t, state, export, true))[1]; !b.Revoked || b.Weight != 3 {
 		t.Errorf("got %+v", b)
 	}
 }
