@@ -28,7 +28,7 @@ Accuracy lost, %, with two groups that each share a random staircase, mean of 24
 | 64 points | 0.82 | 0.29 | 0.92 | 1.8 |
 | 128 points | 0.47 | 0.19 | 0.62 | 1.6 |
 | 250 points | 0.35 | 0.15 | 0.66 | 2.1 |
-| 64 points that move to the group's corners | 0.41 | 0.19 | 0.57 | 1.3 |
+| 64 points that move to the group's corners | 0.42 | 0.17 | 0.65 | 1.4 |
 
 The first two rows say that learning was not the problem at all. More points for every camera multiply the cost of each
 bid and the table's memory. Only a group has the samples to place a corner, so only the group's typical curve is fitted
@@ -41,7 +41,7 @@ It is a least-squares fit with a penalty on bends, solved as a banded system.
 
 - One stiffness everywhere cannot serve. It lost 1.0% on a shared staircase against 0.15% with a stiffness that gives
   way where the last fit bent.
-- Carrying that stiffness from one refit to the next looked like free iterations, and was twice as bad (0.95 against 0.41
+- Carrying that stiffness from one refit to the next looked like free iterations, and was twice as bad (0.95 against 0.42
   in the first column). A corner that the first few samples put in the wrong place stayed there. Each refit now starts
   loose and tightens six times.
 

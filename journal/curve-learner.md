@@ -47,7 +47,7 @@ tests' limits hold on another seed.
 ## The design
 
 A plain dictionary of shapes was ruled out on paper. At steepness 6 a sample places a cliff to about 1% of its rate, so
-a dictionary needs thousands of entries, and the ideal yardstick shows what that costs: hundreds of times the CPU. So
+a dictionary needs thousands of entries, and the ideal yardstick shows what that costs: 2,000 exponentials a sample. So
 each of 16 coarse entries carries a small Gaussian (height, middle, steepness, bias) that an extended Kalman filter
 refines. Two more hypotheses cover shapes that are no sigmoid. For change points, each kind updates both its old
 Gaussian and a fresh one, then merges the two by their moments, so memory is fixed: about 2 KB a camera.
