@@ -7,13 +7,16 @@ import (
 )
 
 // loads counts, for each node, the cameras of the stations that it hosts and of those that it should lead.
-type loads struct{ hosts, leads map[uint32]int }
+type loads struct {
+	hosts, leads map[uint32]int
+	shared       map[[2]uint32]int // the cameras that two nodes both host
+}
 
 // weight is a station's share of a node's load. Even a station without cameras has a log to keep.
 func (s *Station) weight() int { return s.CameraCount + 1 }
 
 func (s *State) loads() loads {
-	l := loads{map[uint32]int{}, map[uint32]int{}}
+	l := loads{map[uint32]int{}, map[uint32]int{}, map[[2]uint32]int{}}
 	for _, station := range s.Live() {
 		l.add(station.Nodes, station.weight())
 	}
@@ -23,8 +26,21 @@ func (s *State) loads() loads {
 func (l loads) add(nodes []uint32, weight int) {
 	for _, node := range nodes {
 		l.hosts[node] += weight
+		for _, other := range nodes {
+			l.shared[[2]uint32{node, other}] += weight
+		}
 	}
 	l.leads[nodes[0]] += weight
+}
+
+// cost is what speaks against a node's joining others. Counting what it already shares with them scatters the
+// stations, so that a dead node's work falls on all the rest, not on the same two.
+func (l loads) cost(node uint32, others []uint32) int {
+	cost := l.hosts[node]
+	for _, other := range others {
+		cost += l.shared[[2]uint32{node, other}]
+	}
+	return cost
 }
 
 func largestFirst(stations []*Station) []*Station {
@@ -101,7 +117,7 @@ func (s *State) bestAddition(others []uint32, pool []Node, load loads) (best uin
 			continue
 		}
 		crowd := s.inZoneOf(node.ID, others)
-		if best == 0 || cmp.Or(cmp.Compare(crowd, bestCrowd), cmp.Compare(load.hosts[node.ID], load.hosts[best])) < 0 {
+		if best == 0 || cmp.Or(cmp.Compare(crowd, bestCrowd), cmp.Compare(load.cost(node.ID, others), load.cost(best, others))) < 0 {
 			best, bestCrowd = node.ID, crowd
 		}
 	}
