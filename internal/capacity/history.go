@@ -25,8 +25,6 @@ const (
 	// noisePerSpeed is the most noise, for each kbit/s, at which a speed is believed. On a slow link, jitter changes
 	// while its few packets are timed.
 	noisePerSpeed = 0.010 / 15000
-	// shortestWindow keeps a chance burst from passing for a rate.
-	shortestWindow = 0.003
 	// leastShare bounds what is put down to others' traffic, in case the spacing comes from a faster hop.
 	leastShare = 0.35
 	// kbitPerSpeed is how much may arrive for each reading that shows a speed, on a link with few packets.
@@ -163,15 +161,15 @@ type measure struct {
 	window          window
 }
 
-// steadiest measures a rate over the longest window, of at most limit readings, that agrees with every shorter one.
+// steadiest measures a rate over the longest window, from a span up to limit readings, that agrees with every shorter one.
 // That is long and exact while the rate holds still, and short as soon as it moves by more than jitter can explain.
-func (h *history) steadiest(limit int, rateOf func(window) float64) measure {
+func (h *history) steadiest(shortest float64, limit int, rateOf func(window) float64) measure {
 	m := measure{high: math.Inf(1)}
 	limit = min(limit, h.depth())
 	for n := 1; n <= limit; n = max(n+1, n*3/2) {
 		w := h.last(n)
 		rate := rateOf(w)
-		if rate <= 0 || w.span < shortestWindow && n < limit {
+		if rate <= 0 || w.span < shortest && n < limit {
 			continue
 		}
 		doubt := 1.3*h.noise/max(w.span, jitterSpan)/w.share() + leastError

@@ -40,7 +40,7 @@ type soundings struct {
 	lastBase    float64 // the base delay when the last began
 	confirmed   float64 // when the base delay last was
 	provenBase  float64 // as a long look last found it
-	believed    belief  // before the capacity began to fall
+	believed    belief  // the best since the last
 	idle        float64 // when cameras last left the link idle
 	tamed       float64 // when the queue was last near its target
 }
@@ -57,12 +57,11 @@ func (t *Tracker) sound() {
 	if t.queue < t.target()+t.margin()/2 {
 		past.tamed = t.now
 	}
-	rested, suspect := t.now-past.ended, t.suspect()
-	switch {
-	case min(rested, t.now-past.idle) > past.rest, t.now > max(past.tamed, past.ended)+stubbornAfter, suspect && t.pressed() && rested > suspiciousRest:
+	past.believed = belief{max(past.believed.capacity, t.plan), min(past.believed.hidden, t.hidden)}
+	due := t.now > max(past.ended, past.idle)+past.rest
+	stubborn := t.now > max(past.ended, past.tamed)+stubbornAfter
+	if due || stubborn || t.now > past.ended+suspiciousRest && t.pressed() && t.suspect() {
 		t.startSounding()
-	case !suspect && t.plan > past.believed.capacity:
-		past.believed = belief{t.plan, t.hidden}
 	}
 }
 
@@ -93,6 +92,9 @@ func (t *Tracker) startSounding() {
 		past.rest = min(2*past.rest, longestRest)
 	}
 	past.lastBase = t.base
+	if t.queued > 0 { // the capacity is held from now on, so it must not be a burst's
+		t.capacity = min(t.capacity, t.history.over(proofSpan/4).left()*(1+cut/4))
+	}
 	t.sounding = &sounding{
 		cut: cut, started: t.now, deadline: t.now + t.queue/cut + 3*proofSpan, before: before,
 		first: t.base + t.queue, lowest: t.base + t.queue,

@@ -21,6 +21,13 @@ const (
 	leastReadings = 8
 	// longestWindow is the most readings over which a rate is averaged.
 	longestWindow = 63
+	// The shortest windows over which a rate is believed: with timestamps that show the wire's speed, and with
+	// others, which stall and then catch up.
+	sharpWindow = 0.003
+	bluntWindow = 0.015
+	// surgeGain and mostSurge set the extra cut for a queue that is growing.
+	surgeGain = 1.0
+	mostSurge = 0.1
 	// boldestStep bounds what is asked for, as a multiple of the most that was seen to arrive.
 	boldestStep = 1.7
 
@@ -37,7 +44,8 @@ type Tracker struct {
 
 	base   float64 // the delay with no queue
 	queue  float64
-	queued int // readings in a row with a queue
+	surge  float64 // the share to cut on top, since a capacity that is falling will have fallen further
+	queued int     // readings in a row with a queue
 
 	belief
 	speed      measure // of the wire, from the packets' spacing; its rate is 0 if unknown
@@ -114,9 +122,10 @@ func (t *Tracker) update() {
 	lately := h.over(0.080 + 10*h.noise)
 	t.arriving = lately.arrived
 	t.measureQueue(lately)
+	t.surge = 0
 	t.speed = measure{}
 	if long := h.last(min(h.depth(), longestWindow)); long.speed > 0.95*long.arrived {
-		t.speed = h.steadiest(longestWindow, linkSpeed)
+		t.speed = h.steadiest(sharpWindow, longestWindow, linkSpeed)
 	}
 	surely := lately.arrived * (1 - 0.3*h.noise/lately.span)
 	t.proven = max(t.proven*0.99995, surely)
@@ -200,7 +209,14 @@ func (t *Tracker) replan(elapsed float64) {
 
 // followArrivals takes the capacity from what arrives while a queue stands.
 func (t *Tracker) followArrivals() {
-	arrived := t.history.steadiest(min(t.queued, longestWindow), window.left)
+	shortest, limit := sharpWindow, min(t.queued, longestWindow)
+	if t.speed.rate == 0 {
+		shortest, limit = bluntWindow, max(limit, t.history.readingsIn(bluntWindow))
+	}
+	arrived := t.history.steadiest(shortest, limit, window.left)
+	if w := arrived.window; arrived.rate < t.capacity {
+		t.surge = min(max((w.rise-t.history.noise/2)/w.span-2*t.play(), 0)*surgeGain, mostSurge)
+	}
 	if arrived.rate < t.capacity && !t.pressed() {
 		return
 	}
@@ -250,7 +266,7 @@ func (t *Tracker) want() float64 {
 	if t.sounding != nil {
 		return t.capacity * (1 - t.sounding.cut)
 	}
-	want := t.plan * (1 + t.steer())
+	want := t.plan * (1 + t.steer() - t.surge)
 	if t.pressed() {
 		return want
 	}
@@ -270,7 +286,7 @@ func (t *Tracker) describe(report *Report) {
 	lately, want, queue := h.over(0.100), t.want(), t.queue
 	// Silence is a dead link or dead cameras. It calls for a brake, but proves nothing about the capacity.
 	const packetKbit, missed = 9.6, 12
-	if silence := t.now - h.back(0).at; silence > h.noise+missed*packetKbit/lately.arrived {
+	if silence := t.now - h.back(0).at; silence > bluntWindow/2+h.noise+missed*packetKbit/lately.arrived {
 		fade := jitterSpan / (jitterSpan + silence)
 		want, queue, lately.arrived = want*fade, queue+silence, lately.arrived*fade
 	} else {

@@ -11,6 +11,8 @@ const (
 	// slowerAfter blocks.
 	wider       = 1.45
 	slowerAfter = 6
+	// coarseFor is how many blocks two packets with one timestamp rule out: the next spacings may be one tick each.
+	coarseFor = 256
 	// chanceShare is more than the share of blocks whose narrowest spacing repeats by chance.
 	chanceShare = 0.15
 )
@@ -25,6 +27,8 @@ type spacing struct {
 
 	pace  float64 // the last that was accepted
 	since int     // blocks since it, or a narrower one, was seen
+
+	coarse int // blocks for which timestamps are still distrusted
 
 	blocks, accepted int // in this reading
 	paceSum          float64
@@ -50,6 +54,12 @@ func (s *spacing) add(before, a Arrival) {
 func (s *spacing) endBlock() {
 	s.timed = 0
 	s.blocks++
+	if s.coarse = max(s.coarse-1, 0); s.narrowest == 0 {
+		s.coarse = coarseFor
+	}
+	if s.coarse > 0 {
+		return
+	}
 	if s.narrowest < wider*s.pace {
 		s.since = 0
 	} else if s.since++; s.since < slowerAfter {

@@ -26,7 +26,7 @@ import (
 
 const (
 	// followEvery is the width of the steps by which the queue's rate follows the scripted capacity.
-	followEvery = 5 * time.Millisecond
+	followEvery = 25 * time.Millisecond
 	// burstBytes lets the queue keep its rate when its timer is late. Each change of rate gives that much away.
 	burstBytes  = 256 << 10
 	sendBacklog = 1 << 16
@@ -55,7 +55,7 @@ func For(ctx context.Context, script *scenario.Link, origin time.Duration, fail 
 		var to actor.Socket
 		err = errors.Join(
 			router.do(func() error { return os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0) }),
-			router.run("tc", setRate(script, 0)),
+			router.run("tc", setRate(script, script.Capacity.At(0))),
 			station.do(func() (err error) { from, err = net.ListenUDP("udp4", nil); return }),
 			detector.do(func() (err error) { to, err = network.Listen(netip.AddrPortFrom(detectorIP, 0), receive); return }),
 		)
@@ -95,9 +95,19 @@ func join(router, host namespace, device string, ip netip.Addr) error {
 	)
 }
 
-func setRate(script *scenario.Link, at time.Duration) string {
+func setRate(script *scenario.Link, mbps float64) string {
 	return fmt.Sprintf("qdisc replace dev out root handle 1: tbf rate %.0fkbit burst %d limit %.0f\n",
-		1000*max(script.Capacity.At(at), leastMbps), burstBytes, script.Buffer.Seconds()*script.Max.Mbps()*1e6/8)
+		1000*max(mbps, leastMbps), burstBytes, script.Buffer.Seconds()*script.Max.Mbps()*1e6/8)
+}
+
+// stepRate is the rate for the step that starts at a time. On a slope every step changes the rate, and so refills the
+// bucket, which the rate makes up for.
+func stepRate(script *scenario.Link, at time.Duration) float64 {
+	middle := script.Capacity.Piece(at + followEvery/2)
+	if middle.Slope == 0 {
+		return middle.Mbps
+	}
+	return max(middle.Mbps-burstBytes*8/1e6/followEvery.Seconds(), middle.Mbps/2)
 }
 
 // follow feeds one tc process the scripted rates, each at its time.
@@ -108,8 +118,8 @@ func follow(ctx context.Context, router namespace, script *scenario.Link, origin
 	if err == nil {
 		err = router.do(tc.Start)
 	}
-	for last := setRate(script, 0); err == nil && ctx.Err() == nil; time.Sleep(followEvery) {
-		if order := setRate(script, max(eventloop.Now()-origin, 0)); order != last {
+	for last := setRate(script, script.Capacity.At(0)); err == nil && ctx.Err() == nil; time.Sleep(followEvery) {
+		if order := setRate(script, stepRate(script, max(eventloop.Now()-origin, 0))); order != last {
 			last = order
 			_, err = strings.NewReader(order).WriteTo(orders)
 		}
