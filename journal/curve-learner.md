@@ -111,3 +111,7 @@ takeover.
   within a second of a takeover: over the next 30 s it lost 0.096% against 0.095%, and 0.38% against 0.36%.
 
 The leader likewise does not redo a bid for a repeat that only confirms the curve, which costs 0.001 points.
+
+On an idle machine (`BenchmarkSample`, median of three), a follower's sample went from 1.07 to 0.72 µs, and a leader's,
+with its bid, from 2.4 to 1.5 µs. I had expected the follower to save two thirds. It saves one, probably because it must still reach the
+camera's learner in memory, and the samples that it keeps are those that cost most.

@@ -85,7 +85,7 @@ func (l *Learner) Observe(at time.Duration, rate lease.Rate, accuracy float64) (
 	return !expected || l.samples%unsurprisedSamples == 0
 }
 
-// Skim is Observe at a third of the cost, for a replica that only has to be ready to take over. It passes over most
+// Skim is a cheaper Observe, for a replica that only has to be ready to take over. It passes over most
 // samples at the camera's present rate, which soon come again, and keeps those that show the rest of the curve.
 func (l *Learner) Skim(at time.Duration, rate lease.Rate, accuracy float64) (changed bool) {
 	if l.samples > l.reread && at-l.latest < longestSkim && l.repeats(rate) {
