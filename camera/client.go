@@ -122,14 +122,14 @@ func (c *Client) Allowed() (rate Rate) {
 // SetDemand says the most that the scene can use. It starts at Ceiling.
 func (c *Client) SetDemand(demand Rate) {
 	c.do(func(now time.Duration) {
-		c.agent.SetDemand(now, demand)
+		c.agent.SetDemand(now, c.stream.pacer.GrantFor(demand))
 		c.stream.pacer.SetDemand(demand)
 	})
 }
 
 // AddSample tells the controllers the detection accuracy, from 0 to 1, that was just measured at a rate.
 func (c *Client) AddSample(rate Rate, accuracy float64) {
-	c.do(func(now time.Duration) { c.agent.AddSample(now, rate, accuracy) })
+	c.do(func(now time.Duration) { c.agent.AddSample(now, c.stream.pacer.GrantFor(rate), accuracy) })
 }
 
 // RequestIncident asks for incident priority for a time, and returns the answer within 500 ms.

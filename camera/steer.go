@@ -51,6 +51,10 @@ func (s *steering) adjust(allowed Rate, passed, backlog time.Duration) {
 // SetDemand says the most that the scene can use, so that a quiet scene is not taken for a weak encoder.
 func (p *Pacer[T]) SetDemand(demand Rate) { p.steering.demand = max(demand, Floor) }
 
+// GrantFor is the rate that the camera must be granted for its encoder to run at a rate. It is what the controllers
+// should be told as a demand, or with a sample.
+func (p *Pacer[T]) GrantFor(encoded Rate) Rate { return Rate(float64(encoded) / p.steering.headroom) }
+
 // Target is the bitrate for the encoder, or 0 while the camera is paused.
 func (p *Pacer[T]) Target(now time.Duration) Rate {
 	allowed, _ := p.schedule.At(now)

@@ -30,6 +30,7 @@ func (c *relayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer loop.Close()
+	loop.ShareBursts(relay.Senders)
 	err = loop.Add(func(network actor.Network) (actor.Actor, error) {
 		return relay.New(network, relay.Config{
 			Key: device.Key, Listen: c.Listen, Controllers: device.Controllers, Run: uint64(time.Now().UnixMicro()),

@@ -75,11 +75,15 @@ func (name *sockaddr) set(to netip.AddrPort, ipv6 bool) {
 // outbox gathers consecutive datagrams of one socket into one system call.
 type outbox struct {
 	*batch
-	socket *socket
-	count  int
+	socket  *socket
+	count   int
+	senders *senders // optional
 }
 
 func (o *outbox) add(s *socket, to netip.AddrPort, payload []byte) {
+	if o.count == batchSize {
+		o.handOver()
+	}
 	if s != o.socket || o.count == batchSize {
 		o.flush()
 		o.socket = s

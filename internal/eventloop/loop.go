@@ -133,6 +133,7 @@ func (l *Loop) Close() {
 	l.mu.Lock()
 	l.wakeup = -1
 	l.mu.Unlock()
+	l.outbox.stopSenders()
 	for _, p := range l.pipes {
 		p.stopMeeting()
 	}
@@ -152,7 +153,7 @@ func (l *Loop) advance() time.Duration {
 		}
 		next = min(next, m.due)
 	}
-	l.outbox.flush()
+	l.outbox.endBurst()
 	for _, p := range l.pipes {
 		p.flush()
 	}

@@ -15,6 +15,9 @@ import (
 	"example.com/tidegate/internal/wire"
 )
 
+// Senders is how many goroutines should help a relay's loop with the bursts of a large station.
+const Senders = 3
+
 const (
 	// gatherFor is the longest that a report waits for others. What cannot wait, cameras also send directly.
 	gatherFor = 25 * time.Millisecond

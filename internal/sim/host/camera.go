@@ -129,7 +129,7 @@ func (c *hosted) doChore(at time.Duration) {
 		c.capture(at)
 	case c.sampler.Next():
 		if sample, ok := c.sampler.Take(c.encoder.Rate()); ok && c.agent != nil && !c.frozen {
-			c.agent.AddSample(c.clock(at), sample.Rate, sample.Accuracy)
+			c.agent.AddSample(c.clock(at), c.pacer.GrantFor(sample.Rate), sample.Accuracy)
 			c.wakeAgent()
 		}
 	}

@@ -77,7 +77,7 @@ func (c *hosted) enter(phase *world.Phase) {
 		c.pacer.SetDemand(phase.Demand)
 	}
 	if c.agent != nil {
-		c.agent.SetDemand(c.clock(h.now), phase.Demand)
+		c.agent.SetDemand(c.clock(h.now), c.pacer.GrantFor(phase.Demand))
 	}
 }
 

@@ -13,6 +13,7 @@ import (
 	"example.com/tidegate/internal/actor"
 	"example.com/tidegate/internal/eventloop"
 	"example.com/tidegate/internal/record"
+	"example.com/tidegate/internal/relay"
 	"example.com/tidegate/internal/sim/link"
 	"example.com/tidegate/internal/sim/plan"
 	"example.com/tidegate/internal/sim/scenario"
@@ -126,6 +127,9 @@ func runStations[T any](ctx context.Context, f *Folder, kind Kind, parts plan.Pa
 	loop, err := eventloop.New()
 	if err != nil {
 		return err
+	}
+	if kind == Relays {
+		loop.ShareBursts(relay.Senders)
 	}
 	running, stop := context.WithCancel(ctx)
 	defer stop()
