@@ -35,6 +35,7 @@ type reporter struct {
 	clock     time.Duration // in the newest report
 	echoesAt  time.Duration // when the allowance of echoes is whole again
 	sentAny   bool
+	videoLost bool
 	datagram  []byte
 }
 
@@ -56,6 +57,12 @@ func (a *Agent) SetDemand(now time.Duration, demand Rate) {
 		a.reporter.demand = demand
 		a.reporter.hurry(now)
 	}
+}
+
+// VideoLost says that the far end has asked for a key frame. That shows an overflow to controllers without a meter.
+func (a *Agent) VideoLost(now time.Duration) {
+	a.reporter.videoLost = true
+	a.reporter.hurry(now)
 }
 
 // AddSample tells the controllers the detection accuracy, from 0 to 1, that was just measured at a rate.
@@ -94,6 +101,7 @@ func (a *Agent) report(now time.Duration) {
 	// Every camera starts out starved, which is no reason yet to doubt the relay.
 	urgent := a.incident.pending || (now >= r.starvedAt && r.sentAny)
 	r.samples, r.last, r.due, r.sentAny = r.samples[:0], now, now+latestReport, true
+	r.videoLost = false
 	a.routes.report(now, datagram, urgent, now-r.starvedAt)
 }
 
@@ -113,6 +121,7 @@ func (a *Agent) seal(now time.Duration, echo uint64, samples []wire.Sample) []by
 	report := wire.Report{
 		Boot: a.config.Boot, Clock: r.clock, Echo: echo, Newest: a.terms.grant.Seq, Starved: now >= r.starvedAt || a.terms.grant.Boot == 0,
 		Placement: a.routes.replicas.Version(), Demand: r.demand, Incident: a.incident.onWire(now), Samples: samples,
+		VideoLost: r.videoLost && echo == 0,
 	}
 	r.datagram = report.Append(r.datagram[:0], &a.config.Key)
 	return r.datagram

@@ -108,6 +108,7 @@ func (c *Client) takeFeedback(now time.Duration, from netip.AddrPort, datagram [
 		case *rtcp.PictureLossIndication, *rtcp.FullIntraRequest:
 			c.stream.pacer.Abandon()
 			c.advice.requestKey(now)
+			c.agent.VideoLost(now)
 		}
 	}
 }

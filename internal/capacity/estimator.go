@@ -91,7 +91,7 @@ func (e *Estimator) CameraReport(now time.Duration, camera *Transit, apparent ti
 	switch {
 	case !ended || e.fallback.capacity == 0:
 	case e.silent(now):
-		_, want := e.fallback.advise()
+		_, want := e.fallback.advise(now)
 		e.fallback.track(now, delay, max(min(float64(e.load.Allowed), want), float64(e.load.Floors)))
 	default:
 		e.fallback.watch(delay)
@@ -134,7 +134,7 @@ func (e *Estimator) Advise(now time.Duration) Advice {
 	advice := Advice{MeterSilent: e.silent(now)}
 	var capacity, want float64
 	if advice.MeterSilent {
-		capacity, want = e.fallback.advise()
+		capacity, want = e.fallback.advise(now)
 		advice.Queue = e.fallback.report.Queue
 	} else {
 		capacity, want = e.allowance(e.report.Capacity), e.allowance(e.report.Want)

@@ -21,6 +21,7 @@ const (
 type fallback struct {
 	tracker *Tracker // nil while the meter reports
 	report  Report
+	ceiling ceiling
 
 	capacity   float64       // as last known from elsewhere; 0 if never
 	metered    bool          // from a meter
@@ -43,6 +44,8 @@ type Transit struct {
 	offset time.Duration
 	strays int8 // reports in a row that did not fit
 	placed bool
+
+	complainedIn time.Duration // the start of the last count of lost video that includes the camera
 }
 
 type allowance struct {
@@ -53,6 +56,7 @@ type allowance struct {
 // yield takes the meter's word, and stands down.
 func (f *fallback) yield(capacity float64, queue time.Duration) {
 	f.tracker, f.capacity, f.metered, f.meterQueue = nil, capacity, true, queue
+	f.ceiling = ceiling{}
 }
 
 // sample takes a report's apparent delay, and returns the mean delay if that ends a round.
@@ -111,14 +115,15 @@ func (f *fallback) allowedAt(t time.Duration) (rate float64) {
 
 // advise returns the capacity and the rate to send at. Reports on site cannot show a full link, so they
 // never justify more than a meter found.
-func (f *fallback) advise() (capacity, want float64) {
+func (f *fallback) advise(now time.Duration) (capacity, want float64) {
 	capacity, want = f.capacity, f.capacity
 	if f.tracker != nil {
 		capacity, want = float64(f.report.Capacity), float64(f.report.Want)
 	}
+	most := f.ceiling.at(now)
 	if f.metered && f.roundTrip < lanRoundTrip {
 		const margin = 0.99
-		return min(capacity, margin*f.capacity), min(want, margin*f.capacity)
+		most = min(most, margin*f.capacity)
 	}
-	return capacity, want
+	return min(capacity, most), min(want, most)
 }

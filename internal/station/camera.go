@@ -83,6 +83,9 @@ func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, held
 		c.clock, delay = clockBound{r.Clock, now}, 0
 	}
 	s.estimator.CameraReport(now, &c.transit, now-held-r.Clock)
+	if r.VideoLost {
+		s.estimator.VideoLost(now, &c.transit)
+	}
 	s.brake.news = true
 	if r.Starved && c.route.Relayed && !from.Relayed { // the relay may be gone, and the top rungs are about to end
 		s.epoch.within(hurriedEpoch)

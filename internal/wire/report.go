@@ -22,6 +22,9 @@ const (
 	reportAnswered
 )
 
+// A report may end with a byte of rarer flags.
+const reportVideoLost = 1
+
 // Report is what a camera tells every replica of its station. Times are on the camera's clock.
 type Report struct {
 	Boot      uint64        // random at each start of the camera, never 0
@@ -29,6 +32,7 @@ type Report struct {
 	Echo      uint64        // the nonce of the Challenge that this answers, or 0
 	Newest    lease.Seq     // of the newest grant that the camera has
 	Starved   bool          // that grant is missing, or its renewal is overdue
+	VideoLost bool          // since the last report, the far end has asked for a key frame
 	Placement uint64        // version of the newest Placement that the camera has, or 0
 	Demand    lease.Rate
 	Incident  Incident
@@ -68,6 +72,9 @@ func (m *Report) Append(dst []byte, key *Key) []byte {
 		out = appendMillis(out, sample.Age)
 	}
 	out = appendUint(appendSeq(appendRate(out, m.Demand), m.Newest), m.Placement)
+	if m.VideoLost {
+		out = append(out, reportVideoLost)
+	}
 	return key.seal(out, len(dst))
 }
 
@@ -95,5 +102,6 @@ func (m *Report) Open(datagram []byte, key *Key) error {
 		})
 	}
 	m.Demand, m.Newest, m.Placement = body.rate(), body.seq(), body.uint64()
+	m.VideoLost = len(body.rest) > 0 && body.byte()&reportVideoLost != 0
 	return body.done()
 }

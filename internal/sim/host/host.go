@@ -131,6 +131,10 @@ func (h *Host) takeNotices(now time.Duration, message []byte) {
 			if c.pacer != nil {
 				c.encoder.Refund(c.pacer.Abandon())
 			}
+			if c.agent != nil {
+				c.agent.VideoLost(c.clock(h.now))
+				c.wakeAgent()
+			}
 		}
 	}
 }
