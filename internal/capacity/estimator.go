@@ -31,7 +31,7 @@ type Advice struct {
 
 const (
 	// meterPatience is how long a meter may be silent before cameras' reports stand in for it.
-	meterPatience = 250 * time.Millisecond
+	meterPatience = 320 * time.Millisecond
 	// firstPatience is how long a new station stays at the floors for a meter, before it tries half of its link.
 	firstPatience = time.Second
 	// slack is how far the ledger's estimate stands above the fill, so that bits can move between cameras at once.

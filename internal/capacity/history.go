@@ -31,6 +31,8 @@ const (
 	kbitPerSpeed = 250
 	// swingSpan is about the time that steering takes to answer a change.
 	swingSpan = 0.250
+	// leastSwing is what a quiet link shows.
+	leastSwing = 0.0005
 	// leastError is the share by which any measured rate may be off.
 	leastError = 0.002
 )
@@ -118,7 +120,7 @@ func (h *history) measureSwing() {
 	const pace = 0.5 // the share by which the swing may change in a second
 	step := 1 + pace*min(h.back(0).at-h.back(1).at, swingSpan)
 	if h.bend(n)/2 > h.swing {
-		h.swing = max(h.swing, 0.0005) * step
+		h.swing = max(h.swing, leastSwing) * step
 	} else {
 		h.swing /= step
 	}

@@ -152,7 +152,7 @@ func TestCamerasReportsStandInForADeadMeter(t *testing.T) {
 
 func TestAQuietLinkCostsFewReports(t *testing.T) {
 	tr := rig{seconds: 15}.run(t).between(5, 15)
-	if perSecond := tr.count(func(m moment) int { return m.reports }) / 10; perSecond > 25 {
+	if perSecond := tr.count(func(m moment) int { return m.reports }) / 10; perSecond > 13 {
 		t.Errorf("%d reports a second", perSecond)
 	}
 }

@@ -150,6 +150,9 @@ func (t *Tracker) touchBottom(base float64) {
 	if base > t.base && t.sounding.first-base < t.margin()/2 && t.suspect() {
 		t.belief = past.believed
 	}
+	if base > t.base+t.margin()/2 {
+		past.rest = shortestRest
+	}
 	past.ended, past.confirmed, past.believed = t.now, t.now, t.belief
 	t.sounding, t.base, t.queue, t.queued = nil, base, 0, 0
 }
