@@ -106,3 +106,23 @@ func FuzzNoReportMakesNonsenseOfTheAdvice(f *testing.F) {
 		}
 	})
 }
+
+func TestAMeterThatSeesNothingFallsSilent(t *testing.T) {
+	tracker, last := NewTracker(1), time.Duration(0)
+	for now := 5 * ms; now < 10*time.Second; now += 5 * ms {
+		var reading Reading
+		if now > time.Second && now <= 2*time.Second {
+			reading = Reading{Packets: 100, Bytes: 120_000, Last: now}
+		}
+		report, due := tracker.Read(now, reading)
+		if !due {
+			continue
+		}
+		if last = now; now < time.Second || now > 2100*ms && report.Want > report.Capacity/4 {
+			t.Fatalf("with nothing arriving, it reported %+v", report)
+		}
+	}
+	if last < 4*time.Second || last > 6*time.Second {
+		t.Errorf("its last report was at %v", last)
+	}
+}

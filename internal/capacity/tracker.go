@@ -10,6 +10,8 @@ import (
 const (
 	// leastReadings is how many it takes to say anything.
 	leastReadings = 8
+	// longestSilence is how long a link that carries nothing is reported on.
+	longestSilence = 3.0
 	// leastMargin is the queue that keeps a quiet link busy.
 	leastMargin = 0.003
 
@@ -69,15 +71,14 @@ func (t *Tracker) Read(now time.Duration, r Reading) (Report, bool) {
 	if r.Packets > 0 {
 		t.history.add(r)
 	}
-	report := Report{Run: t.told.Run, At: now, Capacity: toRate(t.capacity)}
-	if t.history.depth() >= leastReadings {
-		if r.Packets > 0 {
-			t.update()
-		}
-		t.describe(&report)
-	} else if now-t.told.At < time.Second || t.capacity > 0 {
-		return report, false
+	// A meter that sees nothing may be looking in the wrong place, so it leaves the link to the replicas' fallback.
+	if t.history.depth() < leastReadings || t.now > t.history.back(0).at+longestSilence {
+		return Report{}, false
 	}
+	if r.Packets > 0 {
+		t.update()
+	}
+	report := t.describe(now)
 	changed := math.Abs(float64(report.Want-t.told.Want)) > news*float64(t.told.Want) || report.Swamped != t.told.Swamped
 	if !changed && now/reportEvery == t.told.At/reportEvery {
 		return report, false
@@ -122,8 +123,8 @@ func (t *Tracker) margin() float64 { return leastMargin + 0.8*t.history.noise }
 // pressed reports whether the queue is long enough for a fall in arrivals to be put down to the link.
 func (t *Tracker) pressed() bool { return t.queued > 0 && t.queue > 0.6*t.margin() }
 
-func (t *Tracker) describe(report *Report) {
-	h := &t.history
+func (t *Tracker) describe(now time.Duration) Report {
+	h, report := &t.history, Report{Run: t.told.Run, At: now}
 	recent, want, queue := h.over(reportEvery.Seconds()), t.want(), t.queue
 	// Silence is a dead link or dead cameras. It calls for a brake, but proves nothing about the capacity.
 	const packetKbit, missed = 9.6, 12
@@ -136,6 +137,7 @@ func (t *Tracker) describe(report *Report) {
 	}
 	report.Capacity, report.Want = toRate(min(t.plan, boldestStep*t.proven)), toRate(want)
 	report.Delivered, report.Queue = toRate(recent.arrived), time.Duration(queue*float64(time.Second))
+	return report
 }
 
 // outpaced reports whether more was sent than arrived over a span, by a share that jitter cannot keep up for 200 ms.

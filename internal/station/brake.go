@@ -40,7 +40,8 @@ func (s *Station) advanceBrake(now time.Duration) time.Duration {
 	told, wanted := min(cmp.Or(s.brake.limit, granted), granted), min(cmp.Or(advice.Limit, granted), granted)
 	change := float64(wanted-told) / float64(max(told, 1))
 	lapsing := stalled && advice.Limit != 0 && now-s.brake.sent >= Epoch
-	if change < -worthCutting || change > worthEasing || lapsing {
+	pausesEnd := told < lease.Floor*lease.Rate(len(s.cameras)) && wanted > told && !advice.Pause
+	if change < -worthCutting || change > worthEasing || lapsing || pausesEnd {
 		s.choosePauses(now, advice)
 		s.sendBrakes(now, advice.Limit)
 	}
