@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"time"
 
-	"example.com/tidegate/internal/actor"
 	"example.com/tidegate/internal/lease"
 )
 
@@ -26,14 +25,14 @@ type brake struct {
 }
 
 // advanceBrake acts on advice that cannot wait for the next grants, or that no grants are coming to carry.
-func (s *Station) advanceBrake(now time.Duration) time.Duration {
+func (s *Station) advanceBrake(now time.Duration) {
 	if !s.brake.news || s.ledger.Entries == 0 {
-		return actor.Never
+		return
 	}
 	s.brake.news = false
 	stalled := now-s.watch.lastEntry > leaderSilence
 	if !s.leading && !stalled {
-		return actor.Never
+		return
 	}
 	advice := s.estimator.Advise(now)
 	granted := s.estimator.Allowed()
@@ -48,5 +47,4 @@ func (s *Station) advanceBrake(now time.Duration) time.Duration {
 	if s.leading && advice.Limit == 0 && float64(advice.Fill) > (1+worthEasing)*float64(s.ledger.Note.Fill) {
 		s.epoch.within(earlyRaiseGap)
 	}
-	return actor.Never
 }

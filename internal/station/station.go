@@ -135,5 +135,6 @@ func (s *Station) Advance(now time.Duration) time.Duration {
 	if s.broken != nil {
 		return actor.Never
 	}
-	return min(s.advanceBrake(now), s.advanceEpoch(now), s.advanceRequests(now))
+	s.advanceBrake(now)
+	return min(s.advanceEpoch(now), s.advanceRequests(now))
 }

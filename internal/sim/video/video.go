@@ -62,7 +62,8 @@ func (b *Batch) Add(p *Packet) {
 	out = order.AppendUint64(out, uint64(p.Captured))
 	out = order.AppendUint32(out, p.Frame)
 	out = order.AppendUint64(out, uint64(p.Camera)|uint64(p.Rate)<<16|uint64(p.Size)<<32|uint64(p.Counter)<<48)
-	*b = append(out, byte(p.Flags))
+	out = append(out, byte(p.Flags))
+	*b = out
 }
 
 // SetWatermark promises that no later batch holds a packet sent before t.
