@@ -25,11 +25,11 @@ type Tallied[T any] interface {
 	Close() (T, error)
 }
 
-// Host runs a station's cameras, and Link its uplink.
-type (
-	Host = Tallied[score.HostTally]
-	Link = Tallied[score.LinkTally]
-)
+// Host runs a station's cameras.
+type Host = Tallied[score.HostTally]
+
+// Link is a station's uplink.
+type Link = Tallied[score.LinkTally]
 
 // Parts builds stations' actors on one machine.
 type Parts struct {

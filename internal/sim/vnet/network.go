@@ -72,9 +72,11 @@ func (n *Network) deliverDue() {
 }
 
 func (n *Network) advanceWoken() {
-	for i := 0; i < len(n.woken); i++ {
-		n.woken[i].woken = false
-		n.woken[i].advance()
+	for done := 0; done < len(n.woken); { // the list may grow meanwhile
+		p := n.woken[done]
+		done++
+		p.woken = false
+		p.advance()
 	}
 	n.woken = n.woken[:0]
 }
