@@ -18,6 +18,8 @@ const (
 	refuseAfter = 320 * time.Millisecond
 	// refuseEvery repeats a refusal, which may be lost.
 	refuseEvery = 25 * time.Millisecond
+	// electionTime is ample for an election. Until it has passed, a request waited on the old leader, not on the new.
+	electionTime = 100 * time.Millisecond
 	// LongestIncident ends an incident that nobody prolongs.
 	LongestIncident = 24 * time.Hour
 )
@@ -68,7 +70,7 @@ func (s *Station) advanceRequests(now time.Duration) time.Duration {
 	next := s.watchRequests(now)
 	for _, c := range s.waiting {
 		if now >= c.request.refuseAt {
-			s.refuse(c)
+			s.refuse(now, c)
 			c.request.refuseAt = now + refuseEvery
 		}
 		next = min(next, c.request.refuseAt)
@@ -76,14 +78,14 @@ func (s *Station) advanceRequests(now time.Duration) time.Duration {
 	return next
 }
 
-func (s *Station) refuse(c *camera) {
+func (s *Station) refuse(now time.Duration, c *camera) {
 	refusal := wire.Refusal{Boot: c.boot, Request: c.request.id, Reason: wire.ReasonNoLeader}
 	switch obstacle := s.config.Host.Obstacle(); {
 	case s.committed(c):
 		refusal.Reason = wire.ReasonUndelivered
 	case obstacle == replica.NoMajority:
 		refusal.Reason = wire.ReasonNoMajority
-	case s.leaderKnown || obstacle == replica.SlowDisks:
+	case s.leaderKnown || now < s.electedBy || obstacle == replica.SlowDisks:
 		refusal.Reason = wire.ReasonNotCommitted
 	}
 	if !c.request.refused {

@@ -78,6 +78,9 @@ func (s *Station) Lead(now time.Duration) {
 
 // Follow ends any leadership of this replica's, and says whether another is known to lead.
 func (s *Station) Follow(now time.Duration, leaderKnown bool) {
+	if s.leaderKnown && !leaderKnown {
+		s.electedBy = now + electionTime
+	}
 	s.leading, s.leaderKnown = false, leaderKnown
 	s.epoch.restart(now)
 	s.failOrders()

@@ -83,6 +83,7 @@ type Station struct {
 	// Leadership.
 	leading     bool
 	leaderKnown bool
+	electedBy   time.Duration // when the last leader to be lost should have a successor
 	epoch       epoch
 	table       allocate.Table
 	orders      []*order

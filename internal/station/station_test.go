@@ -202,3 +202,16 @@ func TestSlowCommitsStretchTheShortRungs(t *testing.T) {
 		t.Errorf("the top rung lasts %s, then %s, then %s", usual, slow, after)
 	}
 }
+
+func TestLeaderThatSatOnARequestIsBlamedAndNotTheElection(t *testing.T) {
+	r := newRig(4, 8000)
+	c := r.cameras[0]
+	r.holdLog = true
+	r.ask(c)
+	r.run(300 * ms)
+	r.elect(-1)
+	r.run(40 * ms)
+	if len(c.refusals) == 0 || c.refusals[0] != wire.ReasonNotCommitted {
+		t.Errorf("refusals %v", c.refusals)
+	}
+}
