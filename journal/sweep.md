@@ -28,3 +28,10 @@ lose next to nothing, and Tidegate's loss alone with cases that are merely hard.
 A pause counts as needless from the instant that the true capacity is a tenth above the floors, although no controller
 can know that for a round trip. A grace period would be fairer, but we would be choosing its length while looking at
 our own results, so the strict count stays.
+
+## Scenarios that no policy of Tidegate's kind can win
+
+The peers are bound by less than Tidegate is. `mute` does not touch them, while a muted camera must fall to the floor.
+They also ignore `min_mbps`, which the oracle obeys, so in scenario 94 `weighted` "loses" −3.7% and Tidegate, at 0.2, is
+over a point behind. Holding the peers to the minimums would remove that miss. We left them as specified, since a change
+to the yardstick that only helps us should not be ours to make.

@@ -57,3 +57,15 @@ func TestGCCFindsTheLinkAndFollowsADropInVirtualTime(t *testing.T) {
 		t.Errorf("%.1f Mbps at the start, %.1f on a link of 30, and %.1f on one of 15", start, before, after)
 	}
 }
+
+func TestNodesOnSiteFollowADropWithoutAMeter(t *testing.T) {
+	s := worldtest.Station(t, "[[0s, 30], [20s, 30], [20s, 18]]", mixedCameras, "{at: 15s, do: blind, station: s, for: 30s}").Scenario
+	s.Controllers.OnSite, s.Stations[0].Link.Max = true, 40_000
+	outcome, err := sim.Run(t.Context(), sim.Options{Scenario: s, Policy: plan.Tidegate, Virtual: true})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if dark := *outcome.Summary.DarkMs.Max; dark > 5000 || !outcome.Report.Held() {
+		t.Errorf("a camera was dark for %v ms; violations: %v", dark, outcome.Report.Examples)
+	}
+}
