@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net/netip"
+	"sync"
 	"time"
 
 	"example.com/tidegate/internal/actor"
@@ -44,6 +45,9 @@ type Config struct {
 	SendPeer func(to uint32, message []byte)
 	// Write starts a write to the store and returns. The driver calls Synced when it ends. One runs at a time.
 	Write func(batch []store.Record)
+	// Spread, if set, calls work for each number below count, perhaps on several goroutines, and waits for them all.
+	// The order of the node's outputs then varies from run to run.
+	Spread func(count int, work func(int))
 	// Ledger, if set, opens the log in which this node records a station's ledger while it leads.
 	Ledger func(station uint32) (*record.Writer, error)
 	// OnLeadership, if set, hears whenever this node starts or stops leading a station.
@@ -72,6 +76,8 @@ type Core struct {
 	load     load
 	stats    Stats
 	outgoing []byte
+	// shared guards what stations use while they work at the same time: the socket, the replicas and the counters.
+	shared sync.Mutex
 }
 
 // Stats counts what a node has done since it started.
@@ -85,6 +91,9 @@ type Stats struct {
 // New starts a node from its disk.
 func New(now time.Duration, network actor.Network, config Config) (*Core, error) {
 	c := &Core{config: config, log: cmp.Or(config.Log, slog.New(slog.DiscardHandler))}
+	if config.Spread == nil {
+		c.config.Spread = inTurn
+	}
 	c.SetFaults(now, config.Faults)
 	c.stations, c.guide = newStations(c), newGuide(c)
 	c.relays = relay.NewHub(config.Secret, c.send)
@@ -104,6 +113,12 @@ func New(now time.Duration, network actor.Network, config Config) (*Core, error)
 	c.registry.start(config.Founding)
 	c.config.Logs, c.config.Founding = nil, nil
 	return c, nil
+}
+
+func inTurn(count int, work func(int)) {
+	for i := range count {
+		work(i)
+	}
 }
 
 func (c *Core) open(group uint32) replica.Machine {
@@ -172,11 +187,13 @@ func (c *Core) dispatch(now time.Duration, from wire.Route, held time.Duration, 
 		c.stats.Stray++
 		return
 	}
-	hosted.ReceiveHeld(now, from, held, datagram)
+	hosted.backlog.addDatagram(now, from, held, datagram)
 	hosted.touch()
 }
 
 func (c *Core) send(to netip.AddrPort, datagram []byte) {
+	c.shared.Lock()
+	defer c.shared.Unlock()
 	if !c.faults.Cameras.Out {
 		c.stats.Sent++
 		c.socket.Send(to, datagram)

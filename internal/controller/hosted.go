@@ -12,15 +12,23 @@ import (
 
 // hosted stands between a station and its Raft group: it is the station's Host and the group's Machine.
 type hosted struct {
-	*station.Station
+	station   *station.Station
+	backlog   backlog
 	core      *Core
 	id        uint32
 	version   uint64 // of the inventory that the station was given
 	leads     bool
 	isTouched bool
+	next      time.Duration // what work asked for
 	due       time.Duration
 	position  int // among the timers
 }
+
+// The group looks for these, and would quietly do without them.
+var (
+	_ replica.Witness = (*hosted)(nil)
+	_ replica.Warmer  = (*hosted)(nil)
+)
 
 // touch makes sure that the station is advanced.
 func (h *hosted) touch() {
@@ -30,41 +38,78 @@ func (h *hosted) touch() {
 	}
 }
 
-func (h *hosted) Propose(data []byte) bool { return h.core.replicas.Propose(h.id, data) }
+func (h *hosted) Propose(data []byte) bool {
+	h.core.shared.Lock()
+	defer h.core.shared.Unlock()
+	return h.core.replicas.Propose(h.id, data)
+}
 
-func (h *hosted) Obstacle() replica.Obstacle { return h.core.replicas.Obstacle(h.id) }
+func (h *hosted) Obstacle() replica.Obstacle {
+	h.core.shared.Lock()
+	defer h.core.shared.Unlock()
+	return h.core.replicas.Obstacle(h.id)
+}
 
-func (h *hosted) Claim() { h.core.replicas.Claim(h.id) }
+func (h *hosted) Claim() {
+	h.core.shared.Lock()
+	defer h.core.shared.Unlock()
+	h.core.replicas.Claim(h.id)
+}
 
 func (h *hosted) Send(to wire.Route, datagram []byte) {
-	if load := &h.core.load; load.flooded {
-		if header, _ := wire.Peek(datagram); header.Kind == wire.KindChallenge && !load.mayReply(to) {
-			return
-		}
+	if !h.core.load.flooded || h.withinRation(to, datagram) {
+		h.core.relays.Send(h.id, to, datagram)
 	}
-	h.core.relays.Send(h.id, to, datagram)
+}
+
+func (h *hosted) withinRation(to wire.Route, datagram []byte) bool {
+	if header, _ := wire.Peek(datagram); header.Kind != wire.KindChallenge {
+		return true
+	}
+	h.core.shared.Lock()
+	defer h.core.shared.Unlock()
+	return h.core.load.mayReply(to)
 }
 
 func (h *hosted) Apply(now time.Duration, seq lease.Seq, data []byte) {
-	h.Station.Apply(now, seq, data)
+	h.backlog.addEntry(now, seq, data)
 	h.touch()
 }
+
+// settled returns the station once it has taken all that has come for it.
+func (h *hosted) settled() *station.Station {
+	h.backlog.feed(h.station)
+	return h.station
+}
+
+func (h *hosted) Snapshot() []byte { return h.settled().Snapshot() }
+
+// Witnessed and Warm rest on what cameras say, which may as well have come a moment later.
+func (h *hosted) Witnessed() lease.Seq { return h.station.Witnessed() }
+
+func (h *hosted) Warm(now time.Duration) bool { return h.station.Warm(now) }
 
 func (h *hosted) Restore(now time.Duration, data []byte) error {
 	h.touch()
-	return h.Station.Restore(now, data)
+	return h.settled().Restore(now, data)
 }
 
 func (h *hosted) Lead(now time.Duration) {
-	h.Station.Lead(now)
+	h.settled().Lead(now)
 	h.touch()
 	h.setLeads(true)
 }
 
 func (h *hosted) Follow(now time.Duration, leaderKnown bool) {
-	h.Station.Follow(now, leaderKnown)
+	h.settled().Follow(now, leaderKnown)
 	h.touch()
 	h.setLeads(false)
+}
+
+// work is the station's share of a turn. Stations may work at the same time.
+func (h *hosted) work(now time.Duration) {
+	h.station.ShedSamples(h.core.load.overloaded)
+	h.next = h.settled().Advance(now)
 }
 
 func (h *hosted) setLeads(leads bool) {
@@ -79,6 +124,8 @@ func (h *hosted) setLeads(leads bool) {
 }
 
 func (h *hosted) noteIncident(camera string) {
+	h.core.shared.Lock()
+	defer h.core.shared.Unlock()
 	if raised := h.core.stations.incidents; len(raised[h.id]) < directory.MaxCameras { // in case nobody takes them
 		raised[h.id] = append(raised[h.id], camera)
 	}

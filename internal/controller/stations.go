@@ -4,6 +4,7 @@ import (
 	"container/heap"
 	"iter"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -34,10 +35,14 @@ type stations struct {
 	created      map[uint32]bool     // those of stale whose creation this node has just seen
 	unfounded    []uint32            // created, and waiting for this node to found them
 	nextFounding time.Duration
+
+	now  time.Duration // of this turn
+	work func(int)     // made once, so that a turn does not allocate
 }
 
 func newStations(core *Core) stations {
-	return stations{core: core, byID: map[uint32]*hosted{}, created: map[uint32]bool{}, incidents: map[uint32][]string{}}
+	work := func(i int) { core.stations.touched[i].work(core.stations.now) }
+	return stations{core: core, work: work, byID: map[uint32]*hosted{}, created: map[uint32]bool{}, incidents: map[uint32][]string{}}
 }
 
 // Station gives this node's replica of a station, or nil. Its methods take Local time. It will be advanced.
@@ -47,14 +52,14 @@ func (c *Core) Station(id uint32) *station.Station {
 		return nil
 	}
 	h.touch()
-	return h.Station
+	return h.settled()
 }
 
 // Stations yields this node's replicas by station id, to be read only.
 func (c *Core) Stations() iter.Seq2[uint32, *station.Station] {
 	return func(yield func(uint32, *station.Station) bool) {
 		for _, id := range slices.Sorted(maps.Keys(c.stations.byID)) {
-			if !yield(id, c.stations.byID[id].Station) {
+			if !yield(id, c.stations.byID[id].settled()) {
 				return
 			}
 		}
@@ -76,12 +81,13 @@ func (c *Core) Votes(group uint32) bool {
 func (s *stations) open(id uint32) *hosted {
 	core := s.core
 	h := &hosted{core: core, id: id, due: actor.Never}
-	config := station.Config{ID: id, Secret: core.config.Secret, Host: h, Random: core.config.Random,
+	config := station.Config{ID: id, Secret: core.config.Secret, Host: h,
+		Random:     rand.New(rand.NewPCG(core.config.Random.Uint64(), core.config.Random.Uint64())),
 		OnIncident: h.noteIncident, Phase: time.Duration(id%phases) * phaseGap, Log: core.log.With("station", id)}
 	if core.config.Ledger != nil {
 		config.Recorder = &recorder{core: core, station: id}
 	}
-	h.Station = station.New(config)
+	h.station = station.New(config)
 	s.byID[id] = h
 	heap.Push(&s.timers, h)
 	s.refresh(id)
@@ -90,6 +96,7 @@ func (s *stations) open(id uint32) *hosted {
 
 func (s *stations) close(id uint32) {
 	h := s.byID[id]
+	h.settled()
 	h.setLeads(false)
 	delete(s.byID, id)
 	heap.Remove(&s.timers, h.position)
@@ -125,10 +132,11 @@ func (s *stations) advance(now time.Duration) {
 		h.touch()
 		s.schedule(h, actor.Never)
 	}
+	s.now = now
+	s.core.config.Spread(len(s.touched), s.work)
 	for _, h := range s.touched {
 		h.isTouched = false
-		h.ShedSamples(s.core.load.overloaded)
-		s.schedule(h, h.Advance(now))
+		s.schedule(h, h.next)
 	}
 	s.touched = s.touched[:0]
 }
@@ -152,7 +160,7 @@ func (s *stations) takeEntry(id uint32) {
 		return
 	}
 	h.version = entry.Version
-	h.SetInventory(wish)
+	h.settled().SetInventory(wish)
 	h.touch()
 }
 

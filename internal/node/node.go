@@ -116,7 +116,7 @@ func (n *Node) openCore(options Options) (err error) {
 	setup := controller.Config{
 		ID: n.Settings.ID, Control: n.Settings.Listen.Control, Secret: n.Secret, Random: mathrand.New(mathrand.NewChaCha8(seed)),
 		Faults: options.Faults, Log: n.Log, Ledger: options.Ledger, OnLeadership: options.OnLeadership,
-		SendPeer: n.Mesh.Send, Write: func(batch []store.Record) { n.writes <- batch },
+		Spread: spread, SendPeer: n.Mesh.Send, Write: func(batch []store.Record) { n.writes <- batch },
 	}
 	for _, seed := range n.Settings.Seeds {
 		setup.Seeds = append(setup.Seeds, seed.ID)

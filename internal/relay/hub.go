@@ -2,6 +2,7 @@ package relay
 
 import (
 	"net/netip"
+	"sync"
 	"time"
 
 	"example.com/tidegate/internal/wire"
@@ -12,6 +13,7 @@ type Hub struct {
 	secret  wire.Secret
 	send    func(to netip.AddrPort, datagram []byte)
 	trunks  map[uint32]*trunk // by station, once its relay has proved its key
+	mu      sync.Mutex        // for pending
 	pending []*trunk
 	reader  wire.BundleReader
 }
@@ -57,6 +59,7 @@ func (h *Hub) Unpack(now time.Duration, from netip.AddrPort, station uint32, bun
 }
 
 // Send sends a datagram to a camera of a station: at once, or in a bundle by the next Flush.
+// Calls for different stations may run at the same time, if send allows it.
 func (h *Hub) Send(station uint32, to wire.Route, datagram []byte) {
 	if !to.Relayed {
 		h.send(to.Addr, datagram)
@@ -64,7 +67,9 @@ func (h *Hub) Send(station uint32, to wire.Route, datagram []byte) {
 	}
 	t := h.trunks[station] // Unpack made it, along with the route
 	if t.writer.Empty() {
+		h.mu.Lock()
 		h.pending = append(h.pending, t)
+		h.mu.Unlock()
 	}
 	for !t.writer.Add(wire.KindFanOut, &t.key, wire.Item{Addr: to.Addr, Datagram: datagram}) {
 		h.send(t.addr, t.writer.Seal(&t.key))
