@@ -25,7 +25,7 @@ type adviser struct {
 	changed     chan struct{} // closed at the next change
 }
 
-func newAdviser() adviser { return adviser{target: Floor, changed: make(chan struct{})} }
+func newAdviser() adviser { return adviser{changed: make(chan struct{})} }
 
 func (a *adviser) announce() {
 	close(a.changed)

@@ -87,9 +87,13 @@ func (c *Client) do(work func(now time.Duration)) (done bool) {
 	c.sendDue()
 	now := c.now()
 	_, changes := c.stream.pacer.Allowed(now)
-	c.advice.setTarget(c.stream.pacer.Target(now))
+	c.advise(now)
 	c.timer.Reset(min(c.agent.Advance(now), c.stream.pacer.Due(), changes) - now)
 	return true
+}
+
+func (c *Client) advise(now time.Duration) {
+	c.advice.setTarget(Rate(payloadShare * float64(c.stream.pacer.Target(now))))
 }
 
 func (c *Client) now() time.Duration { return time.Since(c.started) }
@@ -162,7 +166,11 @@ func (c *Client) EndIncident() { c.do(c.agent.EndIncident) }
 func (c *Client) Advice(ctx context.Context) iter.Seq[Advice] {
 	return func(yield func(Advice) bool) {
 		var latest adviser
-		for keysSeen := -1; c.do(func(time.Duration) { latest = c.advice }); keysSeen = latest.keyRequests {
+		read := func(now time.Duration) {
+			c.advise(now)
+			latest = c.advice
+		}
+		for keysSeen := -1; c.do(read); keysSeen = latest.keyRequests {
 			if !yield(Advice{Target: latest.target, KeyFrame: latest.keyRequests > keysSeen}) {
 				return
 			}

@@ -18,6 +18,8 @@ const (
 	MaxRTP = 1432
 	// ipOverhead is charged for each packet's IPv4 and UDP headers.
 	ipOverhead = 28
+	// payloadShare is what headers leave of a full packet. A grant counts them, and an encoder does not.
+	payloadShare = 0.95
 	// largestFrame is more than any grant lets out in a second. It bounds a frame that never ends.
 	largestFrame = 1 << 20
 )
