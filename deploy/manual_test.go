@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -14,6 +15,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/pion/rtp"
 
 	"example.com/tidegate/internal/api"
 	"example.com/tidegate/internal/clustertest"
@@ -31,6 +34,19 @@ func ask[Answer any](s *site, command string) (answer Answer) {
 		s.t.Fatalf("%s: %v", command, err)
 	}
 	return answer
+}
+
+// encode feeds the agent that docs/deploy.md started with tiny H.264 key frames, until the test ends.
+func (s *site) encode() {
+	socket, agent := must(net.ListenPacket("udp", "127.0.0.1:0")), must(net.ResolveUDPAddr("udp", s.subnet+"21:5004"))
+	go func() {
+		defer socket.Close()
+		packet := rtp.Packet{Header: rtp.Header{Version: 2, Marker: true, PayloadType: 96}, Payload: []byte{0x65, 0x88}}
+		for tick := time.Tick(20 * time.Millisecond); s.t.Context().Err() == nil; <-tick {
+			packet.SequenceNumber, packet.Timestamp = packet.SequenceNumber+1, packet.Timestamp+1800
+			_, _ = socket.WriteTo(must(packet.Marshal()), agent)
+		}
+	}()
 }
 
 // awaitAgent waits until the meter and the agent that docs/deploy.md started are served.
@@ -137,6 +153,7 @@ func TestTheManual(t *testing.T) {
 	s := newSite(t)
 	started := time.Now()
 	s.follow(page("deploy.md"))
+	s.encode()
 	s.awaitAgent()
 	t.Logf("deployed in %.1f s", time.Since(started).Seconds())
 	fleets := s.addLoad()

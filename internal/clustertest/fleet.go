@@ -39,7 +39,7 @@ func Eventually(t testing.TB, check func() error) {
 	}
 }
 
-// Fleet is real camera agents and meters, each with its own socket. They send no video.
+// Fleet is real camera agents and meters, each with its own socket. The cameras send no video.
 type Fleet struct {
 	loop *eventloop.Loop
 
@@ -154,11 +154,12 @@ func (f *Fleet) RequestIncident(index int, lasts time.Duration) {
 	f.loop.Post(func(now time.Duration) { f.cameras[index].agent.RequestIncident(now, lasts) })
 }
 
-// idleMeter watches a link on which nothing arrives.
+// idleMeter watches a link that carries only a trickle, since one that sees no video at all falls silent.
 type idleMeter struct {
-	meter *meter.Meter
-	feed  meter.Feed
-	until time.Duration
+	meter   *meter.Meter
+	feed    meter.Feed
+	until   time.Duration
+	packets uint16
 }
 
 func addMeter(network actor.Network, device config.Device) (actor.Actor, error) {
@@ -168,7 +169,8 @@ func addMeter(network actor.Network, device config.Device) (actor.Actor, error) 
 
 func (m *idleMeter) Advance(now time.Duration) time.Duration {
 	m.feed.Reset(m.until, now)
-	m.until = now
+	m.until, m.packets = now, m.packets+1
+	m.feed.Add(meter.Arrival{At: now, Sent: now, Source: 1, Size: camera.MaxPacket, Counter: m.packets})
 	m.meter.Take(m.feed)
 	return now + 10*time.Millisecond
 }
