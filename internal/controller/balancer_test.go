@@ -53,7 +53,7 @@ func (c cluster) requireUnnoticed(hostsAndLeads string) {
 		}
 		got += fmt.Sprintf("%d/%d ", hosts, leads)
 	}
-	summary := outcome.Result.Summary
+	summary := outcome.Summary
 	if got != hostsAndLeads+" " || !outcome.Report.Held() || *summary.LapseMs.Max > 0 || summary.Incident.Refused > 0 {
 		c.t.Fatalf("the nodes host and lead %s; lapse %v ms, %+v, %v", got, *summary.LapseMs.Max, summary.Incident, outcome.Report.Examples)
 	}
