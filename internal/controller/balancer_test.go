@@ -2,6 +2,7 @@ package controller_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -39,22 +40,23 @@ func (c cluster) operate(node int, draft func(*directory.State) (*directory.Chan
 }
 
 // requireUnnoticed ends the run, in which no lease may have lapsed and no request been refused. It also checks how
-// many stations each node then hosts and leads.
+// many stations the nodes then host and lead, in rising order.
 func (c cluster) requireUnnoticed(hostsAndLeads string) {
 	c.t.Helper()
 	outcome := must(c.Finish(c.t.Context(), func(time.Duration) {}))
-	var got string
+	hosts, leads := make([]int, len(c.Plan.Nodes)), make([]int, len(c.Plan.Nodes))
 	for node := range c.Plan.Nodes {
-		hosts, leads := 0, 0
 		for id, station := range c.Core(node).Stations() {
-			if hosts++; c.Core(node).Leads(id) && !station.Status(c.Network.Now()).MeterSilent {
-				leads++
+			if hosts[node]++; c.Core(node).Leads(id) && !station.Status(c.Network.Now()).MeterSilent {
+				leads[node]++
 			}
 		}
-		got += fmt.Sprintf("%d/%d ", hosts, leads)
 	}
+	slices.Sort(hosts)
+	slices.Sort(leads)
+	got := fmt.Sprint(hosts, leads)
 	summary := outcome.Summary
-	if got != hostsAndLeads+" " || !outcome.Report.Held() || *summary.LapseMs.Max > 0 || summary.Incident.Refused > 0 {
+	if got != hostsAndLeads || !outcome.Report.Held() || *summary.LapseMs.Max > 0 || summary.Incident.Refused > 0 {
 		c.t.Fatalf("the nodes host and lead %s; lapse %v ms, %+v, %v", got, *summary.LapseMs.Max, summary.Incident, outcome.Report.Examples)
 	}
 }
@@ -64,7 +66,10 @@ func TestReplacingANodeGoesUnnoticed(t *testing.T) {
 	c.operate(1, func(state *directory.State) (*directory.Change, error) {
 		return state.AddNode(c.Plan.DirectoryNode(3), plan.ID(0))
 	})
-	c.requireUnnoticed("0/0 6/2 6/2 6/2")
+	c.requireUnnoticed("[0 6 6 6] [0 2 2 2]")
+	if duties := c.Core(1).Directory().Duties(plan.ID(0)); duties > 0 {
+		t.Errorf("the old node still has %d groups", duties)
+	}
 }
 
 func TestLeadsEvenOutAfterARollingRestart(t *testing.T) {
@@ -75,5 +80,16 @@ func TestLeadsEvenOutAfterARollingRestart(t *testing.T) {
 		c.Fleet.Kill(node, time.Second)
 		c.wait(3 * time.Second)
 	}
-	c.requireUnnoticed("6/2 6/2 6/2 0/0")
+	c.requireUnnoticed("[0 6 6 6] [0 2 2 2]")
+}
+
+func TestAddedNodeGetsItsShareAndThenNothingMoves(t *testing.T) {
+	c := startWithSpare(t, "spread")
+	c.operate(1, func(state *directory.State) (*directory.Change, error) { return state.AddNode(c.Plan.DirectoryNode(3), 0) })
+	c.wait(10 * time.Second)
+	revision := c.Core(0).Directory().Revision
+	c.requireUnnoticed("[4 4 5 5] [1 1 2 2]")
+	if last := c.Core(0).Directory().Revision; last != revision {
+		t.Errorf("the directory went on changing, from revision %d to %d", revision, last)
+	}
 }

@@ -26,50 +26,54 @@ type GroupReport struct {
 	UpToDate []uint32
 }
 
-// settledOn reports whether exactly these nodes vote, and all keep up.
-func (r GroupReport) settledOn(nodes []uint32) bool {
-	return len(r.Voters) == len(nodes) && r.keepUp(nodes)
+// arrived reports whether exactly these nodes vote.
+func (r GroupReport) arrived(nodes []uint32) bool {
+	return len(r.Voters) == len(nodes) && includes(r.Voters, nodes)
 }
 
-func (r GroupReport) keepUp(nodes []uint32) bool {
-	return !slices.ContainsFunc(nodes, func(node uint32) bool { return !slices.Contains(r.UpToDate, node) })
+// settled reports whether they all keep up, too.
+func (r GroupReport) settled(nodes []uint32) bool {
+	return r.arrived(nodes) && includes(r.UpToDate, nodes)
 }
 
-// balancer works out one step of every move.
+func includes(all, some []uint32) bool {
+	return !slices.ContainsFunc(some, func(node uint32) bool { return !slices.Contains(all, node) })
+}
+
+// balancer works out one round of moves.
 type balancer struct {
 	*State
 	census Census
-	load   loads // as it will be when the moves under way are done
+	load   loads // with the moves chosen so far
 	moving int
 }
 
 // Balance is the next step towards a cluster whose draining nodes are empty, whose replicas are in separate zones,
 // and whose nodes host and lead about as many cameras each. It is nil if no step can be taken now.
 //
-// Cameras and meters report only to the nodes that their station lists, so a live node stays listed until it can be
-// spared: a station first gains the new node, then moves its lead if need be, and only then loses the old node.
+// A step changes one node of a station, or its preferred leader. Cameras and meters report only to the nodes that
+// their station lists, so no step takes away a node that leads, unless it is the only one.
 func (s *State) Balance(census Census) *Change {
 	b := balancer{State: s, census: census, load: s.loads()}
 	stations := largestFirst(s.Live())
-	next := make([][]uint32, len(stations))
-	for i, station := range stations {
-		if len(station.Nodes) > s.Cluster.Replicas {
-			next[i] = b.shrink(station)
+	for _, station := range stations {
+		if report, led := census.Groups[station.ID]; led && !report.arrived(station.Nodes) {
+			b.moving++
 		}
 	}
+	change, stepped := Change{Base: s.Revision, Cluster: b.mendMembers()}, map[uint32]bool{}
 	for _, step := range []func(*Station) []uint32{b.mend, b.spreadReplicas, b.spreadLeads} {
-		for i, station := range stations {
-			if next[i] == nil {
-				next[i] = step(station)
+		for _, station := range stations {
+			if stepped[station.ID] {
+				continue
 			}
-		}
-	}
-	change := Change{Base: s.Revision, Cluster: b.mendMembers()}
-	for i, station := range stations {
-		if next[i] != nil && !slices.Equal(next[i], station.Nodes) {
-			moved := *station
-			moved.Nodes = next[i]
-			change.Stations = append(change.Stations, &moved)
+			if nodes := step(station); nodes != nil {
+				b.load.add(station.Nodes, -station.weight())
+				b.load.add(nodes, station.weight())
+				moved := *station
+				moved.Nodes = nodes
+				change.Stations, stepped[station.ID] = append(change.Stations, &moved), true
+			}
 		}
 	}
 	if change.Cluster == nil && len(change.Stations) == 0 {
@@ -83,9 +87,6 @@ func (s *State) draining(id uint32) bool {
 	return !ok || node.Draining
 }
 
-// gone reports whether a node is leaving and already down.
-func (b *balancer) gone(node uint32) bool { return b.draining(node) && !b.census.Alive[node] }
-
 func without(nodes []uint32, node uint32) []uint32 {
 	return slices.DeleteFunc(slices.Clone(nodes), func(other uint32) bool { return other == node })
 }
@@ -94,61 +95,14 @@ func ledBy(nodes []uint32, leader uint32) []uint32 {
 	return append([]uint32{leader}, without(nodes, leader)...)
 }
 
-// leastNeeded is the node that a station would best do without.
-func (b *balancer) leastNeeded(nodes []uint32) uint32 {
-	return slices.MaxFunc(nodes, func(x, y uint32) int {
-		return cmp.Or(compareBools(b.gone(x), b.gone(y)), compareBools(b.draining(x), b.draining(y)),
-			compareBools(!b.census.Alive[x], !b.census.Alive[y]),
-			cmp.Compare(b.inZoneOf(x, nodes), b.inZoneOf(y, nodes)), cmp.Compare(b.load.hosts[x], b.load.hosts[y]))
-	})
-}
-
-func compareBools(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
-		return 1
+// leaver is a draining node of the list, one that is down if possible, or 0.
+func (b *balancer) leaver(nodes []uint32) (leaver uint32) {
+	for _, node := range nodes {
+		if b.draining(node) && (leaver == 0 || !b.census.Alive[node]) {
+			leaver = node
+		}
 	}
-	return -1
-}
-
-// idlest is the node that leads the fewest cameras, of those that can lead and will stay, if there are any.
-func (b *balancer) idlest(nodes []uint32) uint32 {
-	return slices.MinFunc(nodes, func(x, y uint32) int {
-		return cmp.Or(compareBools(!b.census.Alive[x], !b.census.Alive[y]), compareBools(b.draining(x), b.draining(y)),
-			cmp.Compare(b.load.leads[x], b.load.leads[y]))
-	})
-}
-
-// aim books a station's load where it is heading, and returns those nodes.
-func (b *balancer) aim(station *Station, nodes []uint32) []uint32 {
-	if !slices.Contains(nodes, station.Nodes[0]) {
-		// The last may be new to the station, and cannot lead until it has learnt the curves.
-		nodes = ledBy(nodes, b.idlest(nodes[:max(1, len(nodes)-1)]))
-	}
-	b.load.add(station.Nodes, -station.weight())
-	b.load.add(nodes, station.weight())
-	return nodes
-}
-
-// shrink goes on with the move of a station that has a node too many.
-func (b *balancer) shrink(station *Station) []uint32 {
-	b.moving++
-	leaving, report := b.leastNeeded(station.Nodes), b.census.Groups[station.ID]
-	staying := b.aim(station, without(station.Nodes, leaving))
-	live := slices.DeleteFunc(slices.Clone(staying), func(node uint32) bool { return !b.census.Alive[node] })
-	switch {
-	case b.gone(leaving):
-		return staying
-	case report.Leader == 0 || !report.keepUp(live):
-		return station.Nodes
-	case leaving == station.Nodes[0]:
-		return ledBy(station.Nodes, staying[0])
-	case leaving == report.Leader || len(live) < len(staying) && b.census.Alive[leaving]:
-		return station.Nodes
-	}
-	return staying
+	return leaver
 }
 
 // addition is the live node that best joins the others of a station, or 0.
@@ -157,32 +111,26 @@ func (b *balancer) addition(station *Station, others []uint32) uint32 {
 	return b.bestAddition(others, pool, b.load)
 }
 
-// grow starts a station's move to the given node from another, which may be 0.
-func (b *balancer) grow(station *Station, from, to uint32) []uint32 {
-	b.moving++
-	b.aim(station, append(without(station.Nodes, from), to))
-	return append(slices.Clone(station.Nodes), to)
-}
-
-// mend finds a node for a station that is short of one, or has one that is draining.
+// mend finds a node for a station that has one that is draining, or is short of one.
 func (b *balancer) mend(station *Station) []uint32 {
-	from := b.leastNeeded(station.Nodes)
-	if len(station.Nodes) < b.Cluster.Replicas && !b.gone(from) {
-		from = 0
-	} else if !b.draining(from) {
+	from, report := b.leaver(station.Nodes), b.census.Groups[station.ID]
+	switch {
+	case from == 0 && len(station.Nodes) >= b.Cluster.Replicas:
+		return nil
+	case from != 0 && !b.census.Alive[from]: // nothing is gained by waiting
+	case b.moving >= maxMoving || !report.arrived(station.Nodes) || from == report.Leader && len(station.Nodes) > 1:
 		return nil
 	}
 	staying := without(station.Nodes, from)
 	to := b.addition(station, staying)
-	switch {
-	case to == 0:
+	if to == 0 {
 		return nil
-	case from != 0 && b.gone(from):
-		return b.aim(station, append(staying, to))
-	case b.moving >= maxMoving || b.census.Groups[station.ID].Leader == 0:
-		return station.Nodes
 	}
-	return b.grow(station, from, to)
+	b.moving++
+	if from == station.Nodes[0] && slices.Contains(staying, report.Leader) {
+		staying = ledBy(staying, report.Leader)
+	}
+	return append(staying, to)
 }
 
 // worthMoving reports whether moving a weight from one load to another evens them out.
@@ -191,11 +139,16 @@ func worthMoving(weight, from, to int) bool {
 }
 
 func (b *balancer) spreadReplicas(station *Station) []uint32 {
-	if b.moving >= maxMoving || !b.census.Groups[station.ID].settledOn(station.Nodes) {
+	report := b.census.Groups[station.ID]
+	if b.moving >= maxMoving || !report.settled(station.Nodes) {
 		return nil
 	}
-	byLoad := slices.SortedStableFunc(slices.Values(station.Nodes), func(x, y uint32) int { return cmp.Compare(b.load.hosts[y], b.load.hosts[x]) })
-	for _, from := range byLoad {
+	movable := slices.Clone(station.Nodes)
+	if len(movable) > 1 {
+		movable = without(movable[1:], report.Leader)
+	}
+	slices.SortStableFunc(movable, func(x, y uint32) int { return cmp.Compare(b.load.hosts[y], b.load.hosts[x]) })
+	for _, from := range movable {
 		staying := without(station.Nodes, from)
 		to := b.addition(station, staying)
 		source, _ := b.Node(from)
@@ -204,7 +157,8 @@ func (b *balancer) spreadReplicas(station *Station) []uint32 {
 		}
 		crowding := b.inZoneOf(to, staying) - b.inZoneOf(from, staying)
 		if crowding < 0 || crowding == 0 && worthMoving(station.weight(), b.load.hosts[from], b.load.hosts[to]) {
-			return b.grow(station, from, to)
+			b.moving++
+			return append(staying, to)
 		}
 	}
 	return nil
@@ -212,29 +166,28 @@ func (b *balancer) spreadReplicas(station *Station) []uint32 {
 
 func (b *balancer) spreadLeads(station *Station) []uint32 {
 	report := b.census.Groups[station.ID]
-	if !report.settledOn(station.Nodes) {
+	if !report.settled(station.Nodes) {
 		return nil
 	}
-	for _, to := range []uint32{report.Leader, b.idlest(station.Nodes)} { // the first needs no hand-over
+	idlest := slices.MinFunc(station.Nodes, func(x, y uint32) int { return cmp.Compare(b.load.leads[x], b.load.leads[y]) })
+	for _, to := range []uint32{report.Leader, idlest} { // the first needs no hand-over
 		if !b.draining(to) && worthMoving(station.weight(), b.load.leads[station.Nodes[0]], b.load.leads[to]) {
-			return b.aim(station, ledBy(station.Nodes, to))
+			return ledBy(station.Nodes, to)
 		}
 	}
 	return nil
 }
 
-// mendMembers replaces a draining member of the directory group. No camera reports to it, so one step is enough.
+// mendMembers replaces a draining member of the directory group.
 func (b *balancer) mendMembers() *Cluster {
-	cluster, report := b.Cluster, b.census.Groups[Group]
-	from := b.leastNeeded(cluster.Members)
-	if !b.draining(from) || report.Leader == 0 {
+	cluster := b.Cluster
+	from := b.leaver(cluster.Members)
+	if from == 0 || b.census.Alive[from] && !b.census.Groups[Group].arrived(cluster.Members) {
 		return nil
 	}
 	staying := without(cluster.Members, from)
-	joined := slices.DeleteFunc(slices.Clone(staying), b.draining)
-	candidates := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(n Node) bool { return !b.census.Alive[n.ID] })
-	to := b.bestMember(staying, candidates)
-	if to == 0 || !report.keepUp(slices.DeleteFunc(joined, func(node uint32) bool { return !b.census.Alive[node] })) {
+	to := b.bestMember(staying, slices.DeleteFunc(slices.Clone(cluster.Nodes), func(n Node) bool { return !b.census.Alive[n.ID] }))
+	if to == 0 {
 		return nil
 	}
 	cluster.Members = slices.Concat(staying, []uint32{to})

@@ -58,7 +58,8 @@ func (f *fleet) census() directory.Census {
 	}
 	report := func(group uint32, nodes []uint32) {
 		if live := slices.DeleteFunc(slices.Clone(nodes), func(id uint32) bool { return f.dead[id] }); len(live) > len(nodes)/2 {
-			census.Groups[group] = directory.GroupReport{Leader: live[0], Voters: nodes, UpToDate: live}
+			leader := live[max(0, slices.IndexFunc(live, func(id uint32) bool { node, _ := f.Node(id); return !node.Draining }))]
+			census.Groups[group] = directory.GroupReport{Leader: leader, Voters: nodes, UpToDate: live}
 		}
 	}
 	report(directory.Group, f.Cluster.Members)
