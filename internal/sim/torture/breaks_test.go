@@ -88,6 +88,9 @@ var breaks = map[string]struct {
 	"a grant for an earlier boot is applied": {"(sequence|reissue|rate) broken", []change{
 		{"camera/agent.go", " && a.arrived.Boot == boot", ""},
 	}},
+	"an election takes a second": {"incident broken.*no_leader", []change{
+		{"internal/replica/election.go", "func (g *group) campaignIfDue() {", "func (g *group) campaignIfDue() {\nif g.leaderless() < time.Second {\nreturn\n}"},
+	}},
 	"a wiped node votes": {"(reissue|sequence|capacity) broken", []change{
 		{"internal/replica/position.go", "uint64(random.Uint32())", "1"},
 		{"internal/replica/rejoin.go", "func (g *group) beginDoubt() {", "func (g *group) beginDoubt() {\nif g.log.blank() {\ng.restartRaft()\nreturn\n}"},

@@ -37,3 +37,15 @@ func TestAConnectedMajorityNeverSaysNoLeader(t *testing.T) {
 		})
 	}
 }
+
+// The leader is cut off too briefly to be missed, and is paused as soon as it has caught up.
+func TestALeaderThatFailsLateInARequestsWaitIsNotTakenForNone(t *testing.T) {
+	for at := 5 * second; at < 5100*time.Millisecond; at += 10 * time.Millisecond {
+		s := newStory(t, "7s", steadyLink, fmt.Sprintf(`{at: 0s, do: slow_disk, node: all, delay: 15ms, for: 7s},
+			{at: %s, do: partition, node: n1, from: peers, for: 80ms}`, at)+requestsThrough(at, at+300*time.Millisecond))
+		s.At(at+80*time.Millisecond, func() { s.BeforeGrant(0, func() { s.Fleet.Pause(0, second) }) })
+		if len(s.finish().answers) == 0 {
+			t.Error("no request was made")
+		}
+	}
+}
