@@ -79,9 +79,6 @@ var breaks = map[string]struct {
 	"a raise is judged by holdings alone": {"capacity broken.*raises camera", []change{
 		{"internal/ledger/ledger.go", "min(held, top(a.Ladder))", "held"},
 	}},
-	"a raise is judged by the previous entry alone": {"capacity broken.*raises camera", []change{
-		{"internal/ledger/ledger.go", "min(held, top(a.Ladder))", "top(a.Ladder)"},
-	}},
 	"a removed camera frees its leases": {"(capacity|reissue) broken", []change{
 		{"internal/ledger/apply.go", "if !kept[slot] {", "if !kept[slot] && false {"},
 	}},

@@ -1,0 +1,51 @@
+# What torture found, and what it could not
+
+## Its design
+
+A bug in leases needs many faults more than many cameras, so most stations have about ten. A seed of 38 virtual seconds
+then costs about 0.2 s of CPU, and 20,000 fit in ten minutes on twelve cores. Faults come in storms, with log-uniform
+gaps and lengths, because evenly spread faults mostly meet a cluster that has already healed. Each seed uses a random
+subset of the kinds, so that rare pairs meet often.
+
+The first 200 seeds all passed, which proved little. What made torture worth having was breaking the product on purpose
+and asking what it missed.
+
+| step | result |
+| --- | --- |
+| the first breaks | Seven of eight were caught, each by 17 to 50 of the first 50 seeds. |
+| "a wiped node votes" | Not caught by 1,000 seeds. It needs a lagging minority, a wipe and a silent majority, in that order, within a lease period. |
+| a fault that sets that trap (`false_majority`) | Caught by 4 of 50. The same fault then found lost inventory changes in the real code. |
+| eight subtler breaks, with slower disks and worst-case clocks as the norm in two seeds of five | Seven caught within 50 seeds. |
+| the eighth: a raise judged by the previous entry alone | It seemed caught, but that seed was failing on a real bug in recovery. Since then only seeds that the unbroken product passes count, and 600 do not catch it. It needs the estimate below the long rungs just after a gap in the entries. It was dropped from the breaks; the ledger's tests catch it, and the checker's own tests have its history. |
+
+Coverage of 600 seeds: 96% of the statements of `replica`, 95% of `controller`, 91% of `ledger`.
+
+## Bugs in the product
+
+None broke `capacity`, `reissue`, `rate` or `sequence` through crashes, pauses or partitions alone. The safety bugs were
+all where Raft's own argument stops: lost disks and recovery.
+
+| seen in | what happened | fix |
+| --- | --- | --- |
+| about 12 of 1,500 | **Recovery split the brain.** A partition during its 3 s wait let each side found the new generation, and both granted. | The order names its nodes, and needs them all (0619a5d). |
+| 5 of 1,500 | **A station whose every disk was lost founded itself again,** 2 ms after starting, before any camera could report a newer grant. Sequence numbers began again. | Only a node that saw the group being created may found it (0619a5d). |
+| 3 of 3,000 | **A confirmed inventory change was lost.** With an old disk and a silent peer, the directory went on after a lease period, as a station does. But a station has cameras to say that the disk is old, and the directory has none. | The directory waits for every voter (ec42535). |
+| 36 of 1,000 | **A station stayed at its floors for good** after a drop below them, and a station that had moved lost its meter. Every promise held, so only the demand to leave the floors saw it. That demand was added after a story test failed. | ffa2206 |
+| 2 of 1,500 | A drain waited for a node that had not learnt its curves. | 8fa17b1, e567559 |
+| 2 of 4,200, then 19 of 3,000 under a stricter checker, then 5 of 1,500, then 2 of 5,000 | **`no_leader` from a connected majority,** in four rounds: an election of three syncs on a slow disk; a wiped or restarted replica that answered first; a disk that had only just healed; a leader that failed late in the request's wait. | One sync fewer (83b4a11), and refusals that name their real cause (0c9ed35, 8fa17b1). |
+| the flood test | A replayed brake made the pacer work out its schedule again, which moved packets by 1 ns. | The agent ignores it. A flooded run now equals a calm one, record for record. |
+
+## Mistakes in torture itself
+
+- It wiped every member of the directory and expected `recover` to help. The first answer was to spare the last member's
+  disk. On review the product changed instead: any node's whole copy now serves wiped members (35bb7ed), and torture
+  spares only the last whole copy.
+- It combined an old disk with a wiped majority, in 3 of 3,000 seeds. The old copy brought a wiped voter back, two
+  doubtful disks of three elected a leader, and a sequence number was used twice. That is outside the promises, so those
+  faults no longer share a seed. It does show that the exclusion is real.
+
+## What it does not reach
+
+Nodes are cut off whole, never from one peer only. A virtual node pauses between calls, or before a grant, but not in
+the middle of reading its clock; the event loop reads the clock after each input for that reason, and only runs on real
+processes test it. Restoring from a backup, the HTTP API and the real disk are tested elsewhere.
