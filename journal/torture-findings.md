@@ -30,7 +30,7 @@ all where Raft's own argument stops: lost disks and recovery.
 | about 12 of 1,500 | **Recovery split the brain.** A partition during its 3 s wait let each side found the new generation, and both granted. | The order names its nodes, and needs them all (0619a5d). |
 | 5 of 1,500 | **A station whose every disk was lost founded itself again,** 2 ms after starting, before any camera could report a newer grant. Sequence numbers began again. | Only a node that saw the group being created may found it (0619a5d). |
 | 3 of 3,000 | **A confirmed inventory change was lost.** With an old disk and a silent peer, the directory went on after a lease period, as a station does. But a station has cameras to say that the disk is old, and the directory has none. | The directory waits for every voter (ec42535). |
-| 36 of 1,000 | **A station stayed at its floors for good** after a drop below them, and a station that had moved lost its meter. Every promise held, so only the demand to leave the floors saw it. That demand was added after a story test failed. | ffa2206 |
+| 37 of 1,000 | **A station stayed at its floors for good** after a drop below them, and a station that had moved lost its meter. Every promise held, so only the demand to leave the floors saw it. That demand was added after a story test failed. | ffa2206 |
 | 2 of 1,500 | A drain waited for a node that had not learnt its curves. | 8fa17b1, e567559 |
 | 2 of 4,200, then 19 of 3,000 under a stricter checker, then 5 of 1,500, then 2 of 5,000 | **`no_leader` from a connected majority,** in four rounds: an election of three syncs on a slow disk; a wiped or restarted replica that answered first; a disk that had only just healed; a leader that failed late in the request's wait. | One sync fewer (83b4a11), and refusals that name their real cause (0c9ed35, 8fa17b1). |
 | the flood test | A replayed brake made the pacer work out its schedule again, which moved packets by 1 ns. | The agent ignores it. A flooded run now equals a calm one, record for record. |
