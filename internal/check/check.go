@@ -17,7 +17,7 @@ const (
 	leasePeriod = 3 * time.Second
 )
 
-// Run checks a run's records, a station at a time on each core, in memory that does not grow with the run's length.
+// Run checks a run's records, a station at a time on each core, and keeps only about a lease period of them.
 // An error means that no verdict could be reached; a violation that was found outranks ErrTooLittle.
 func Run(records fs.FS) (Report, error) {
 	report := newReport()

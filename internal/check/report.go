@@ -84,7 +84,7 @@ var subjects = map[Promise]string{
 const examplesPerPromise = 3
 
 func newReport() Report {
-	report := Report{Violations: map[Promise]int64{}, Checked: map[Promise]int64{}}
+	report := Report{Violations: map[Promise]int64{}, Checked: map[Promise]int64{}, Examples: []Violation{}}
 	for _, promise := range Promises {
 		report.Violations[promise], report.Checked[promise] = 0, 0
 	}

@@ -22,7 +22,7 @@ type Run struct {
 func Open(files fs.FS) (*Run, error) {
 	run := &Run{files: files, clocks: map[string]Clock{}}
 	if err := readJSON(files, manifestFile, &run.Manifest); err != nil {
-		return nil, fmt.Errorf("no run's records found: %w", err)
+		return nil, fmt.Errorf("cannot read the run's records; give the folder that sim wrote, which holds records/%s: %w", manifestFile, err)
 	}
 	if run.Version != manifestVersion {
 		return nil, fmt.Errorf("the records are in format %d, but this version reads only %d", run.Version, manifestVersion)
