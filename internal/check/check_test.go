@@ -10,6 +10,15 @@ import (
 )
 
 func TestCapacity(t *testing.T) {
+	recoverOlder := func(s *story) *record.Entry {
+		kept := s.commit(5100*ms, 9000, 4000, 4000)
+		s.commit(5200*ms, 12000, 4000, 4000)
+		s.commit(9000*ms, 9000, 4000, 4000)
+		s.takeOver("n2", 13000*ms, kept)
+		first := s.commit(13000*ms, 9000, 4000, 4000)
+		first.Clock = kept.Clock + 200*ms
+		return first
+	}
 	verdicts{
 		"the commitment follows a drop down as leases expire": {tell: func(s *story) {
 			s.commit(5100*ms, 4000, 2000, 2000).Committed = 8000
@@ -37,6 +46,8 @@ func TestCapacity(t *testing.T) {
 		"the commitment outlasts its estimate": {func(s *story) {
 			s.commit(8001*ms, 4000, 2000, 2000).Committed = 10000
 		}, breaks(check.Capacity)},
+		"a recovered ledger counts its own estimates": {tell: func(s *story) { recoverOlder(s).Committed = 10000 }},
+		"a recovered ledger counts no others":         {func(s *story) { recoverOlder(s).Committed = 10001 }, breaks(check.Capacity)},
 		"the floors count as an estimate": {tell: func(s *story) {
 			entry := s.commit(9000*ms, 100, 0, 0)
 			entry.Committed, entry.Shares = 600, []record.Share{{Camera: 1}, {Camera: 2}}

@@ -21,7 +21,7 @@ type ledgerJudge struct {
 	issued    []*issue // in the order stamped, until their leases end
 	newest    record.Seq
 	newestAt  time.Duration
-	estimates []estimate                       // of about the last lease period
+	estimates estimates
 	takeovers map[*record.Log]*record.Takeover // that no entry has followed yet
 }
 
@@ -38,11 +38,6 @@ type issue struct {
 	stamp  time.Duration
 	lives  [record.Rungs]time.Duration
 	shares []record.Share // in rising order of camera
-}
-
-type estimate struct {
-	clock         time.Duration
-	capacity, max int32
 }
 
 func newLedgerJudge(v *verdicts, declaredMax int32, clockError time.Duration) *ledgerJudge {
@@ -65,7 +60,7 @@ func (j *ledgerJudge) takeover(log *record.Log, r *record.Takeover) {
 	kept := *r
 	kept.Shares, kept.Holds = slices.Clone(r.Shares), slices.Clone(r.Holds)
 	j.takeovers[log] = &kept
-	j.estimates = append(j.estimates, estimate{r.Clock, r.Estimate, r.Max})
+	j.estimates.add(estimate{r.Clock, r.Estimate, r.Max})
 }
 
 func (j *ledgerJudge) entry(log *record.Log, r *record.Entry) {
@@ -107,6 +102,7 @@ func byCamera(share record.Share, camera uint32) int { return int(share.Camera) 
 
 // succeed checks that a new leader knows of every unexpired lease, and will keep it for long enough.
 func (j *ledgerJudge) succeed(ledger *record.Takeover, first *record.Entry) {
+	j.estimates.forgetAfter(ledger.Clock)
 	for _, a := range j.accounts {
 		a.booked, a.top = a.booked[:0], 0
 	}
@@ -175,12 +171,8 @@ func (j *ledgerJudge) weigh(r *record.Entry, held int64, raised uint32) {
 	j.capacity.checked++
 	floors := int32(len(r.Shares)) * floor
 	present := estimate{r.Clock, max(r.Estimate, floors), r.Max}
-	j.estimates = append(j.estimates, present)
-	j.estimates = slices.DeleteFunc(j.estimates, func(e estimate) bool { return e.clock < r.Clock-leasePeriod })
-	var highest estimate
-	for _, e := range j.estimates {
-		highest.capacity, highest.max = max(highest.capacity, e.capacity), max(highest.max, e.max)
-	}
+	j.estimates.add(present)
+	highest := j.estimates.highestSince(r.Clock - leasePeriod)
 	switch limit := max(min(highest.max, j.declaredMax), floors); {
 	case held > int64(r.Committed):
 		j.capacity.breach(r.Stamp, "cameras hold %d kbit/s, but entry %s commits %d", held, r.Seq, r.Committed)

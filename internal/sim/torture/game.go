@@ -104,7 +104,7 @@ func (g *game) play(t *Trial, records record.Store, log slog.Handler) (err error
 	if !t.majorityLost { // which may take confirmed changes with it
 		g.demandConfirmedChanges()
 		g.demandDrained()
-		g.demandOrderedIncidents()
+		g.demandOrderedIncidents(t)
 	}
 	g.RunUntil(g.Plan.End())
 	_, err = g.Close()

@@ -1,6 +1,7 @@
 package torture
 
 import (
+	"slices"
 	"time"
 
 	"example.com/tidegate/internal/controller"
@@ -32,8 +33,14 @@ func orderIncident(t *Trial, f *fault) bool {
 	return true
 }
 
-func (g *game) demandOrderedIncidents() {
+// demandOrderedIncidents excuses a station with an old disk and a reboot of every camera, which may lose entries.
+func (g *game) demandOrderedIncidents(t *Trial) {
 	for _, index := range g.ordered {
+		if len(t.diskCopies) > 0 && slices.ContainsFunc(t.scenario.Events, func(e scenario.Event) bool {
+			return e.Do == scenario.Reboot && e.Cameras == 0 && slices.Contains(e.Stations, index)
+		}) {
+			continue
+		}
 		g.demandOfReplicas(index, "the operator's confirmed incident", func(cameras []station.CameraStatus) bool {
 			return len(cameras) > 0 && cameras[0].ID == orderedCamera && cameras[0].Incident
 		})
