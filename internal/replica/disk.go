@@ -50,6 +50,9 @@ func (h *Host) Synced(now time.Duration, err error) {
 	if (err == nil) != (d.err == nil) {
 		h.log.Warn("the disk's state changed", "error", err)
 	}
+	if took := h.clock - d.started; took >= slowSync && d.took < slowSync {
+		h.log.Warn("the disk is slow", "sync", took.String())
+	}
 	d.busy, d.took, d.err = false, h.clock-d.started, err
 	h.stats.Syncs++
 	for _, r := range d.writingRest {
