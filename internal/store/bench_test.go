@@ -15,10 +15,6 @@ func BenchmarkWrite(b *testing.B) {
 		b.Fatal(err)
 	}
 	defer disk.Close()
-	benchmarkWrites(b, disk.Write)
-}
-
-func benchmarkWrites(b *testing.B, write func([]Record) error) {
 	noise := make([]byte, 1<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	var batch []Record
@@ -34,7 +30,7 @@ func benchmarkWrites(b *testing.B, write func([]Record) error) {
 			batch, records = append(batch, record), records+1
 		}
 		began := time.Now()
-		if err := write(batch); err != nil {
+		if err := disk.Write(batch); err != nil {
 			b.Fatal(err)
 		}
 		slowest = max(slowest, time.Since(began))
