@@ -74,9 +74,13 @@ func (e *Estimator) Meter(now time.Duration, body []byte) {
 		e.usage.observe(now, float64(report.Sent), min(float64(e.load.Allowed), e.allowance(report.Want)), e.load)
 	}
 	e.fallback.yield(e.allowance(report.Capacity), report.Queue)
+	e.considerPausing(now, e.allowance(report.Capacity), report.Swamped)
+}
 
-	short := e.allowance(report.Capacity) < float64(e.load.Floors)
-	swamped := short && report.Swamped
+// considerPausing starts pauses once the floors have swamped the link for a while, and ends them as soon as they fit.
+func (e *Estimator) considerPausing(now time.Duration, capacity float64, swamped bool) {
+	short := capacity < float64(e.load.Floors)
+	swamped = swamped && short
 	if swamped && !e.swamped {
 		e.swampedSince = now
 	}
@@ -92,7 +96,8 @@ func (e *Estimator) CameraReport(now time.Duration, camera *Transit, apparent ti
 	case !ended || e.fallback.capacity == 0:
 	case e.silent(now):
 		_, want := e.fallback.advise(now)
-		e.fallback.track(now, delay, max(min(float64(e.load.Allowed), want), float64(e.load.Floors)))
+		e.fallback.track(now, delay, float64(min(e.limit(want), max(e.load.Allowed, e.load.Floors))))
+		e.considerPausing(now, float64(e.fallback.report.Capacity), e.fallback.report.Swamped)
 	default:
 		e.fallback.watch(delay)
 	}
@@ -138,20 +143,22 @@ func (e *Estimator) Advise(now time.Duration) Advice {
 		advice.Queue = e.fallback.report.Queue
 	} else {
 		capacity, want = e.allowance(e.report.Capacity), e.allowance(e.report.Want)
-		advice.Queue, advice.Delivered, advice.Pause = e.report.Queue, e.report.Delivered, e.pausing && want < float64(e.load.Floors)
+		advice.Queue, advice.Delivered = e.report.Queue, e.report.Delivered
 	}
 	// Draining is left to the brake, which is free to release. A lowered grant would have to be raised again.
 	fill := max(capacity, min(want, float64(e.load.Wanted)))
 	advice.Fill = max(min(toRate(fill), e.load.Max), e.load.Floors)
 	advice.Estimate = max(min(toRate(max(capacity*(1+slack), fill*(1+slack/2))), e.load.Max), e.load.Floors)
-
-	limit := max(toRate(want), e.load.Floors)
-	if advice.Pause {
-		// Some cameras always send, or nothing would show that the link is back.
-		limit = max(toRate(want), e.load.Floors/20, lease.Floor)
-	}
-	if limit < max(advice.Fill, e.load.Allowed) {
-		advice.Limit = limit
+	if limit := e.limit(want); limit < max(advice.Fill, e.load.Allowed) {
+		advice.Limit, advice.Pause = limit, limit < e.load.Floors
 	}
 	return advice
+}
+
+// limit is as near to a rate as cameras may be held.
+func (e *Estimator) limit(want float64) lease.Rate {
+	if e.pausing { // some cameras always send, or nothing would show that the link is back
+		return max(toRate(want), e.load.Floors/20, lease.Floor)
+	}
+	return max(toRate(want), e.load.Floors)
 }

@@ -18,6 +18,8 @@ type Reading struct {
 
 const (
 	historyLength = 256 // readings
+	// longestSpan is the longest window that so many are sure to cover.
+	longestSpan = 0.850
 	// jitterSpan is about the least time in which a path's delay swings through its whole range.
 	jitterSpan = 0.020
 	// mostNoise bounds what is put down to jitter.

@@ -111,6 +111,9 @@ func (t *Tracker) followSounding(s *sounding) {
 	past, delay := &t.soundings, t.base+t.queue
 	s.lowest = min(s.lowest, delay)
 	short, long := t.glance(s.cut), t.history.over(proofSpan)
+	if long.arrived > s.before.arrived*(1-s.cut/2) && !t.suspect() {
+		long = t.history.over(longestSpan) // cameras at their floors make no cut, so the rate may be near the capacity
+	}
 	idle := short.left() < min(s.before.left(), t.capacity)*(1-0.6*s.cut) &&
 		math.Abs(short.rise) < 0.3*s.cut*s.before.share()*short.span && !t.losses.overflowing(short)
 	plausible := min(t.base+clockDrift*(t.now-past.confirmed), past.provenBase+mostUnproven) + t.margin()/3
@@ -120,7 +123,7 @@ func (t *Tracker) followSounding(s *sounding) {
 		t.touchBottom(t.base)
 	case idle && short.delay <= plausible:
 		t.touchBottom(short.delay)
-	case t.now > s.started+proofSpan && t.level(long):
+	case t.now > s.started+long.span && t.level(long):
 		past.provenBase = long.delay
 		t.touchBottom(long.delay)
 	case t.now > s.deadline || delay > s.lowest+t.target()+t.margin()/3:

@@ -133,17 +133,27 @@ func (t *Tracker) describe(now time.Duration) Report {
 		want, queue, recent.arrived = want*fade, queue+silence, recent.arrived*fade
 	} else {
 		report.Sent = toRate(recent.sent())
-		report.Swamped = t.queue > 2*t.margin() && t.outpaced(0.050) && t.outpaced(0.200)
+		report.Swamped = t.swamped()
 	}
 	report.Capacity, report.Want = toRate(min(t.plan, boldestStep*t.proven)), toRate(want)
 	report.Delivered, report.Queue = toRate(recent.arrived), time.Duration(queue*float64(time.Second))
 	return report
 }
 
-// outpaced reports whether more was sent than arrived over a span, by a share that jitter cannot keep up for 200 ms.
-func (t *Tracker) outpaced(span float64) bool {
-	w := t.history.over(span)
-	return w.rise/w.span > 0.005+t.history.noise/0.200 || t.losses.overflowing(w)
+// swamped reports whether more is sent than arrives, beyond doubt: the buffer overflows, or the queue has grown through
+// both halves of some span, which neither jitter nor one step of the delay can explain.
+func (t *Tracker) swamped() bool {
+	h := &t.history
+	if t.queue < 2*t.margin() {
+		return false
+	}
+	for _, span := range [...]float64{0.080, 0.300, longestSpan} {
+		whole, late := h.over(span), h.over(span/2)
+		if min(late.rise, whole.rise-late.rise) > h.noise+0.003*late.span {
+			return true
+		}
+	}
+	return t.losses.overflowing(h.over(0.050)) && t.losses.overflowing(h.over(0.200))
 }
 
 func toRate(kbps float64) lease.Rate { return lease.Rate(min(max(kbps, 0), math.MaxInt32/2)) }
