@@ -35,12 +35,18 @@ func (t *Tracker) replan() {
 	if t.sounding == nil && t.now > t.soundings.ended+2*swingSpan { // a sounding swings the queue on purpose
 		t.history.measureSwing()
 	}
-	if t.pressed() || t.sounding != nil {
-		t.slackFrom = t.now
+	elapsed := t.history.last(1).span
+	switch {
+	case t.sounding != nil || t.queued > 2 && t.queue > t.target():
+		t.slack = 0
+	case t.pressed(): // jitter, or one late packet, only holds a probe back
+		t.slack = max(t.slack-2*elapsed, 0)
+	default:
+		t.slack = min(t.slack+elapsed, 1)
 	}
 	play := t.play()
 	memory := 0.050 + 12*play
-	t.plan += (t.capacity - t.plan) * min(t.history.last(1).span/memory, 1)
+	t.plan += (t.capacity - t.plan) * min(elapsed/memory, 1)
 	t.plan = min(max(t.plan, t.capacity*(1-play)), t.capacity*(1+play))
 }
 
@@ -67,9 +73,8 @@ func (t *Tracker) want() float64 {
 	}
 	// A probe adds to what arrives, so cameras that do not use it stop it. It grows the longer it goes well, and
 	// comes to hold a floor or two, since paused cameras come back whole.
-	slack := t.now - t.slackFrom
-	share := min(slack*slack, mostProbe)
-	floors := min(4*slack*slack, 2.5) * float64(lease.Floor)
+	share := min(t.slack*t.slack, mostProbe)
+	floors := min(4*t.slack*t.slack, 2.5) * float64(lease.Floor)
 	probe := t.lately.arrived + max(t.lately.arrived*share, floors)
 	if t.speed.rate > 0 {
 		probe = min(probe, t.speed.rate)

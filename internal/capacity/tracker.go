@@ -38,9 +38,9 @@ type Tracker struct {
 	proven float64 // the most that has arrived, fading
 	scare  scare
 
-	plan      float64 // the capacity, smoothed
-	surge     float64 // the share to cut on top, since a capacity that is falling will have fallen further
-	slackFrom float64 // since when the queue has been too short
+	plan  float64 // the capacity, smoothed
+	surge float64 // the share to cut on top, since a capacity that is falling will have fallen further
+	slack float64 // for how long the queue has been too short
 
 	sounding  *sounding // nil between them
 	soundings soundings
@@ -59,13 +59,12 @@ func (t *Tracker) inherit(capacity float64, base time.Duration) {
 }
 
 // Interrupt notes that the link was not watched for a while.
-func (t *Tracker) Interrupt() { t.history.count, t.queued, t.sounding = 0, 0, nil }
+func (t *Tracker) Interrupt() { t.history.count, t.queued, t.slack, t.sounding = 0, 0, 0, nil }
 
 // Read takes the reading that ends at now, and returns a report if one is due. Its Want is 0 until enough has arrived.
 func (t *Tracker) Read(now time.Duration, r Reading) (Report, bool) {
 	t.now = now.Seconds()
 	if t.history.count == 0 {
-		t.slackFrom = t.now
 		t.soundings.ended, t.soundings.confirmed, t.soundings.rest = t.now, t.now, shortestRest
 	}
 	if r.Packets > 0 {

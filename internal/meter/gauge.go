@@ -11,7 +11,9 @@ const (
 	// clockJump is how far a sender's delay must be from the link's to count as a new clock rather than a new queue.
 	clockJump = 20 * time.Millisecond
 	// offsetGain is the share of its error by which each packet corrects its sender's offset, which follows drift.
-	offsetGain = 32
+	// A sender that is seldom heard corrects more, so that no error outlasts offsetMemory.
+	offsetGain   = 32
+	offsetMemory = 2 * time.Second
 	// forgetAfter is how long a sender may be silent before its clock has to be placed again.
 	forgetAfter = 5 * time.Second
 	// maxSenders bounds the memory that stray traffic can take.
@@ -83,7 +85,11 @@ func (g *gauge) place(s *sender, a Arrival) bool {
 		return false
 	}
 	if s.heard >= g.watchedFrom && change.Abs() < clockJump {
-		s.offset += change / offsetGain
+		gain := time.Duration(offsetGain)
+		if silence := a.At - s.heard; silence > offsetMemory/offsetGain {
+			gain = max(offsetMemory/silence, 2)
+		}
+		s.offset += change / gain
 	}
 	g.delay += change
 	return true
