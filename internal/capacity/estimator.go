@@ -14,6 +14,7 @@ import (
 type Load struct {
 	Max     lease.Rate // the most that the link ever carries, says the operator
 	Floors  lease.Rate // the sum of the cameras' floors
+	Unheard lease.Rate // the part of that which is kept for cameras that do not report
 	Allowed lease.Rate // the sum of the newest top rungs, before any brake
 	Wanted  lease.Rate // the most that the cameras could use
 }
@@ -70,11 +71,11 @@ func (e *Estimator) Meter(now time.Duration, body []byte) {
 		return
 	}
 	e.report, e.heard, e.metered = report, now, true
-	if !e.pausing && now-e.offered < lease.BrakeLife { // or else cameras are not sending by their newest grants
-		e.usage.observe(now, float64(report.Sent), min(float64(e.load.Allowed), e.allowance(report.Want)), e.load)
+	if now-e.offered < lease.BrakeLife { // or else cameras are not sending by their newest grants
+		e.usage.observe(now, float64(report.Sent), e.inForce(e.usage.allowance(report.Want)), e.load, e.pausing)
 	}
-	e.fallback.yield(e.allowance(report.Capacity), report.Queue)
-	e.considerPausing(now, e.allowance(report.Capacity), report.Swamped)
+	e.fallback.yield(e.usage.allowance(report.Capacity), report.Queue)
+	e.considerPausing(now, e.usage.allowance(report.Capacity), report.Swamped)
 }
 
 // considerPausing starts pauses once the floors have swamped the link for a while, and ends them as soon as they fit.
@@ -96,7 +97,7 @@ func (e *Estimator) CameraReport(now time.Duration, camera *Transit, apparent ti
 	case !ended || e.fallback.capacity == 0:
 	case e.silent(now):
 		_, want := e.fallback.advise(now)
-		e.fallback.track(now, delay, float64(min(e.limit(want), max(e.load.Allowed, e.load.Floors))))
+		e.fallback.track(now, delay, e.inForce(want))
 		e.considerPausing(now, float64(e.fallback.report.Capacity), e.fallback.report.Swamped)
 	default:
 		e.fallback.watch(delay)
@@ -131,9 +132,6 @@ func (e *Estimator) Allowed() lease.Rate { return e.load.Allowed }
 
 func (e *Estimator) silent(now time.Duration) bool { return !e.metered || now-e.heard > meterPatience }
 
-// allowance is what cameras must be allowed for them to send at a rate.
-func (e *Estimator) allowance(sent lease.Rate) float64 { return float64(sent) / e.usage.share }
-
 // Advise says how to run the link now. It is cheap, and may be called at any time.
 func (e *Estimator) Advise(now time.Duration) Advice {
 	advice := Advice{MeterSilent: e.silent(now)}
@@ -142,7 +140,7 @@ func (e *Estimator) Advise(now time.Duration) Advice {
 		capacity, want = e.fallback.advise(now)
 		advice.Queue = e.fallback.report.Queue
 	} else {
-		capacity, want = e.allowance(e.report.Capacity), e.allowance(e.report.Want)
+		capacity, want = e.usage.allowance(e.report.Capacity), e.usage.allowance(e.report.Want)
 		advice.Queue, advice.Delivered = e.report.Queue, e.report.Delivered
 	}
 	// Draining is left to the brake, which is free to release. A lowered grant would have to be raised again.
@@ -155,10 +153,15 @@ func (e *Estimator) Advise(now time.Duration) Advice {
 	return advice
 }
 
+// inForce is what cameras may send under their grants and the advice to send at a rate.
+func (e *Estimator) inForce(want float64) float64 {
+	return float64(min(e.limit(want), max(min(e.load.Allowed, e.load.Wanted), e.load.Floors)))
+}
+
 // limit is as near to a rate as cameras may be held.
 func (e *Estimator) limit(want float64) lease.Rate {
 	if e.pausing { // some cameras always send, or nothing would show that the link is back
-		return max(toRate(want), e.load.Floors/20, lease.Floor)
+		return max(toRate(want), min(toRate(e.usage.unsent)+max(e.load.Floors/20, lease.Floor), e.load.Floors))
 	}
 	return max(toRate(want), e.load.Floors)
 }

@@ -139,6 +139,14 @@ func TestCamerasPauseOnlyWhileTheFloorsDoNotFit(t *testing.T) {
 	})
 }
 
+func TestDeadCamerasFloorsDoNotHoldTheRestDown(t *testing.T) {
+	r := rig{seconds: 20, cameras: 20, dead: 40, max: 60, capacity: steps(30, 6, 3, 10, 30)}
+	withEachClock(t, r, func(t *testing.T, tr trace) {
+		tr.between(4, 6).fills(t, 0.95, 0.060)
+		tr.between(15, 20).fills(t, 0.97, 0.030)
+	})
+}
+
 func TestCamerasReportsStandInForADeadMeter(t *testing.T) {
 	tr := rig{seconds: 24, blind: steps(0, 5, 1, 20, 0), capacity: steps(120, 8, 72, 12, 120)}.run(t)
 	if !tr[int(6/tick)].advice.MeterSilent || tr[int(21/tick)].advice.MeterSilent {

@@ -39,6 +39,7 @@ func steps(first float64, changes ...float64) script {
 type rig struct {
 	seconds  float64
 	cameras  int
+	dead     int // more cameras, which keep their floors but send nothing
 	max      float64
 	capacity script
 	cross    script // others' traffic
@@ -216,9 +217,10 @@ func (l *loop) control(epoch bool) {
 		l.estimator.RoundTrip(seconds(l.rtt))
 		l.estimator.CameraReport(now, &l.transits[l.random.IntN(l.cameras)], seconds(l.waited+l.jitter*l.random.Float64()))
 	}
+	unheard := lease.Floor * lease.Rate(l.dead)
 	load := capacity.Load{
-		Max: lease.FromMbps(l.max), Floors: lease.Floor * lease.Rate(l.cameras),
-		Allowed: lease.FromMbps(l.granted), Wanted: lease.FromMbps(l.demand(l.now)),
+		Max: lease.FromMbps(l.max), Floors: lease.Floor*lease.Rate(l.cameras) + unheard, Unheard: unheard,
+		Allowed: lease.FromMbps(l.granted), Wanted: lease.FromMbps(l.demand(l.now)) + unheard,
 	}
 	l.estimator.Offer(now, load)
 	advice := l.estimator.Advise(now)
@@ -231,7 +233,7 @@ func (l *loop) control(epoch bool) {
 		if advice.Pause { // cameras pause whole
 			wanted -= math.Mod(wanted+1e-9, lease.Floor.Mbps())
 		}
-		l.orders = append(l.orders, order{l.now + l.rtt/2, wanted})
+		l.orders = append(l.orders, order{l.now + l.rtt/2, max(wanted-unheard.Mbps(), lease.Floor.Mbps())})
 	}
 }
 

@@ -102,14 +102,16 @@ func (s *Station) camera(id uint32) *camera {
 // offerLoad tells the estimator what the cameras may send, and would like to.
 func (s *Station) offerLoad(now time.Duration, allowed lease.Rate) {
 	if s.leading || now >= s.wantedDue { // a follower has no other reason to visit every camera
-		s.wanted, s.wantedDue = 0, now+time.Second
+		s.wanted, s.unheard, s.wantedDue = 0, 0, now+time.Second
 		for _, c := range s.cameras {
 			if c.silent(now) {
-				s.wanted += lease.Floor
+				s.wanted, s.unheard = s.wanted+lease.Floor, s.unheard+lease.Floor
 			} else {
 				s.wanted += min(c.demand, c.Max)
 			}
 		}
 	}
-	s.estimator.Offer(now, capacity.Load{Max: s.linkMax(), Floors: s.ledger.Floors(s.ledger.Time), Allowed: allowed, Wanted: s.wanted})
+	s.estimator.Offer(now, capacity.Load{
+		Max: s.linkMax(), Floors: s.ledger.Floors(s.ledger.Time), Unheard: s.unheard, Allowed: allowed, Wanted: s.wanted,
+	})
 }

@@ -70,6 +70,7 @@ type Station struct {
 	cameras   []*camera         // by slot
 	newest    lease.Seq         // that any camera has reported
 	wanted    lease.Rate        // by all cameras together
+	unheard   lease.Rate        // the floors of silent cameras, counted with it
 	wantedDue time.Duration
 	pools     map[string]*curve.Pool
 	estimator *capacity.Estimator
