@@ -10,7 +10,7 @@ import (
 )
 
 // aloneFor is how long the loop works by itself. Waking other threads costs more than a shorter turn could gain.
-const aloneFor = 500 * time.Microsecond
+const aloneFor = 2 * time.Millisecond
 
 // spread implements controller.Config.Spread. A small node never needs help, and a large one gets it as soon as
 // work piles up.
