@@ -258,3 +258,33 @@ func TestHeirThatStallsAsItTakesOverIsPassedOver(t *testing.T) {
 	c.run(2 * time.Second)
 	c.requireGapUnder(failoverGap)
 }
+
+// A busy machine runs each node late, so the survivors notice the death, and each other, in any order.
+func TestFailoverOnBusyMachinesIsQuickWheneverItComes(t *testing.T) {
+	const longestStall = 30 * time.Millisecond
+	for seed := range *seeds {
+		c := newCluster(t, seed, 3, 4)
+		for _, n := range c.nodes {
+			var stall func()
+			stall = func() {
+				n.paused, n.syncDelay = n.host != nil, c.someTime(10*time.Millisecond)
+				lasts := c.someTime(longestStall)
+				c.schedule(lasts, n.resume)
+				c.schedule(lasts+c.someTime(20*time.Millisecond)+time.Microsecond, stall)
+			}
+			stall()
+		}
+		c.run(time.Second + c.someTime(2*testEpoch))
+		c.requireElections(0)
+		c.node(1).kill()
+		died := c.now
+		for _, n := range c.nodes[1:] {
+			n.after(wireDelay, func() { n.host.Disconnected(c.now, 1) })
+		}
+		for c.node(2).leads()+c.node(3).leads() < 4 {
+			if c.run(time.Millisecond); c.now-died > 8*longestStall {
+				t.Fatalf("seed %d: no leader after %v", seed, c.now-died)
+			}
+		}
+	}
+}
