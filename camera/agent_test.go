@@ -179,7 +179,7 @@ func TestEveryRequestGetsExactlyOneAnswer(t *testing.T) {
 	b.run(time.Second)
 
 	want := []Answer{{Request: first, Reason: wire.ReasonTimeout}, {Request: second, Granted: true, Heading: 7000}}
-	if !slices.Equal(b.answers, want) || b.answered[0] != 480*ms {
+	if !slices.Equal(b.answers, want) || b.answered[0] != 460*ms {
 		t.Errorf("answers %+v at %v, want %+v", b.answers, b.answered, want)
 	}
 	if last := b.reports[len(b.reports)-1]; last.Incident.ID != 0 {

@@ -10,7 +10,7 @@ const (
 	// repeatRequestEvery is how often an unanswered incident request is sent.
 	repeatRequestEvery = 50 * time.Millisecond
 	// refuseAfter leaves room for a late timer within the promised 500 ms.
-	refuseAfter = 480 * time.Millisecond
+	refuseAfter = 460 * time.Millisecond
 )
 
 // Answer is the end of an incident request. A refused request keeps its priority, so the rate may still rise.

@@ -34,7 +34,6 @@ type reporter struct {
 	starvedAt time.Duration
 	clock     time.Duration // in the newest report
 	echoesAt  time.Duration // when the allowance of echoes is whole again
-	sentAny   bool
 	videoLost bool
 	datagram  []byte
 }
@@ -98,11 +97,8 @@ func (a *Agent) report(now time.Duration) {
 		r.samples[i].Age = now - r.samples[i].Age
 	}
 	datagram := a.seal(now, 0, r.samples)
-	// Every camera starts out starved, which is no reason yet to doubt the relay.
-	urgent := a.incident.pending || (now >= r.starvedAt && r.sentAny)
-	r.samples, r.last, r.due, r.sentAny = r.samples[:0], now, now+latestReport, true
-	r.videoLost = false
-	a.routes.report(now, datagram, urgent, now-r.starvedAt)
+	r.samples, r.last, r.due, r.videoLost = r.samples[:0], now, now+latestReport, false
+	a.routes.report(now, datagram, a.incident.pending, now-r.starvedAt)
 }
 
 func (a *Agent) answerChallenge(now time.Duration, from netip.AddrPort, nonce uint64) {

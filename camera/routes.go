@@ -11,6 +11,12 @@ const (
 	// searchAfter is how long a camera starves before it suspects that its station has moved, or that its relay
 	// takes reports up and brings nothing down.
 	searchAfter = time.Second
+	// lostDirectEvery is how often a lost camera also reports round its relay. If a whole fleet is lost, more would
+	// swamp the controllers that come back.
+	lostDirectEvery = time.Second
+	// trialEvery is how often a lost camera tries without its relay. Those that are trying when a leader comes back
+	// get their grants directly for a while, which costs the leader far more.
+	trialEvery = 8 * time.Second
 	// A relay that did the latter is left alone for a time that doubles within these bounds.
 	shortestShun = 2 * time.Second
 	longestShun  = time.Minute
@@ -22,17 +28,19 @@ type routes struct {
 	replicas locate.Replicas
 	send     func(netip.AddrPort, []byte)
 
-	relay     netip.AddrPort
-	trusted   bool // the newest grant came by the relay, or nothing has been tried yet
-	bypassed  bool // the last report left the relay out, as a trial
-	shun      time.Duration
-	shunUntil time.Duration
+	relay                 netip.AddrPort
+	trusted               bool // the newest grant came by the relay, or nothing has been tried yet
+	tried                 bool // every camera starts out starved, which is no reason yet to doubt the relay
+	bypassed              bool // the last report left the relay out, as a trial
+	nextTrial, nextDirect time.Duration
+	shun                  time.Duration
+	shunUntil             time.Duration
 }
 
 func newRoutes(now time.Duration, config *AgentConfig) routes {
 	return routes{
 		replicas: locate.NewReplicas(config.Controllers), send: config.Send,
-		relay: config.Relay, trusted: true, shunUntil: now,
+		relay: config.Relay, trusted: true, nextTrial: now, shunUntil: now,
 	}
 }
 
@@ -48,19 +56,27 @@ func (r *routes) fed(now time.Duration, from netip.AddrPort) {
 	r.bypassed = false
 }
 
-// report sends a report to every replica. StarvedFor is negative while grants arrive.
-func (r *routes) report(now time.Duration, datagram []byte, urgent bool, starvedFor time.Duration) {
+// report sends a report to every replica. Asking says that it has an unanswered request; starvedFor is negative while grants arrive.
+func (r *routes) report(now time.Duration, datagram []byte, asking bool, starvedFor time.Duration) {
 	lost := starvedFor >= searchAfter
-	r.bypassed = lost && !r.bypassed
+	r.bypassed = lost && now >= r.nextTrial
+	if r.bypassed {
+		r.nextTrial = now + trialEvery
+	}
 	relayed := r.relay.IsValid() && !r.bypassed && now >= r.shunUntil
 	if relayed {
 		r.send(r.relay, datagram)
 	}
-	if !relayed || !r.trusted || urgent {
+	if lost && relayed && !asking && now < r.nextDirect {
+		return
+	}
+	r.nextDirect = now + lostDirectEvery
+	if !relayed || !r.trusted || asking || starvedFor >= 0 && r.tried {
 		for _, replica := range r.replicas.Addrs() {
 			r.send(replica, datagram)
 		}
 	}
+	r.tried = true
 	if lost {
 		r.replicas.Search(r.send, datagram)
 	}

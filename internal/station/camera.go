@@ -96,7 +96,7 @@ func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, held
 		s.newest = r.Newest
 	}
 	c.takeDemand(r.Demand)
-	s.takeRequest(now, c, r.Incident)
+	s.takeRequest(now, delay, c, r.Incident)
 	if !s.shedding {
 		for _, sample := range r.Samples {
 			s.takeSample(now-sample.Age, c, sample.Rate, sample.Accuracy)

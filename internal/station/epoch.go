@@ -103,7 +103,8 @@ func (s *Station) allocate(now time.Duration, floors, fill lease.Rate) (price fl
 	for slot, c := range s.cameras {
 		e.wishes[slot] = ledger.Wish{Ladder: e.ladders[slot], First: c.bid.incident}
 		c.request.heading = e.ladders[slot][0]
-		if c.silent(now) {
+		// A camera that this replica has yet to hear keeps its share for a while, but gains no lease.
+		if c.silent(now) || c.boot == 0 && s.ledger.Accounts[slot].Ladder[0] == 0 {
 			e.wishes[slot].Ladder = lease.Ladder{}
 		}
 	}

@@ -14,8 +14,10 @@ import (
 const (
 	// answerWithin is the promise to a camera that asks for priority.
 	answerWithin = 500 * time.Millisecond
-	// refuseAfter leaves a 150 ms round trip before the agent refuses the request itself.
-	refuseAfter = 320 * time.Millisecond
+	// A refusal is timed to reach the camera at refusalArrives, which leaves time for a repeat before the agent
+	// refuses the request itself. From earliestRefusal it still arrives in time over a 150 ms round trip.
+	refusalArrives  = 400 * time.Millisecond
+	earliestRefusal = 300 * time.Millisecond
 	// refuseEvery repeats a refusal, which may be lost.
 	refuseEvery = 25 * time.Millisecond
 	// electionTime is ample for an election. Until it has passed, a request waited on the old leader, not on the new.
@@ -37,11 +39,12 @@ type request struct {
 	heading  lease.Rate // the camera's wish in the newest draft
 }
 
-func (s *Station) takeRequest(now time.Duration, c *camera, incident wire.Incident) {
+// takeRequest takes the incident in a report that was delayed by so much more than the quickest.
+func (s *Station) takeRequest(now, delay time.Duration, c *camera, incident wire.Incident) {
 	r := &c.request
 	if incident.ID != r.id {
 		*r = request{id: incident.ID, asked: now - incident.Age, listed: r.listed, heading: r.heading}
-		r.refuseAt = r.asked + refuseAfter
+		r.refuseAt = r.asked + max(refusalArrives-s.epoch.roundTrip-delay, earliestRefusal)
 		if incident.ID != 0 {
 			s.counts.Requests++
 			s.epoch.hurry(now)

@@ -71,7 +71,7 @@ func TestUnansweredRequestIsRefusedWithItsReason(t *testing.T) {
 		c := r.cameras[0]
 		fault(r)
 		r.ask(c)
-		r.run(340 * ms)
+		r.run(420 * ms)
 		if len(c.refusals) == 0 || c.refusals[0] != want || c.newest().Request != 0 {
 			t.Errorf("refusals %v and grant %+v, want %v", c.refusals, c.newest(), want)
 		}
@@ -177,6 +177,7 @@ func TestLostGrantsShortenTheEpoch(t *testing.T) {
 		r.run(time.Second)
 		return r.seq.Index - before
 	}
+	r.run(30 * time.Second) // a rising estimate brings entries forward too
 	usual := entriesInASecond()
 	r.replicas[0].mute = true
 	r.run(300 * ms)
@@ -208,9 +209,9 @@ func TestLeaderThatSatOnARequestIsBlamedAndNotTheElection(t *testing.T) {
 	c := r.cameras[0]
 	r.holdLog = true
 	r.ask(c)
-	r.run(300 * ms)
+	r.run(330 * ms)
 	r.elect(-1)
-	r.run(40 * ms)
+	r.run(90 * ms)
 	if len(c.refusals) == 0 || c.refusals[0] != wire.ReasonNotCommitted {
 		t.Errorf("refusals %v", c.refusals)
 	}
