@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log"
+	"net"
 	"net/netip"
 	"time"
 
@@ -12,14 +13,21 @@ import (
 
 // No controller is running here, so the camera stays at the floor and its incident request is refused.
 func Example() {
+	standIn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}) // for a controller and a detector
+	if err != nil {
+		log.Fatal(err)
+	}
+	defer standIn.Close()
+	nobody := netip.MustParseAddrPort(standIn.LocalAddr().String())
+
 	var key camera.Key // from the camera's settings file
 	if err := key.UnmarshalText([]byte("1-1-000102030405060708090a0b0c0d0e0f")); err != nil {
 		log.Fatal(err)
 	}
 	client, err := camera.Dial(camera.Config{
 		Key:         key,
-		Controllers: []netip.AddrPort{netip.MustParseAddrPort("127.0.0.1:9")},
-		Detector:    netip.MustParseAddrPort("127.0.0.1:9"),
+		Controllers: []netip.AddrPort{nobody},
+		Detector:    nobody,
 		Codec:       camera.H264,
 	})
 	if err != nil {

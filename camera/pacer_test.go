@@ -127,8 +127,8 @@ func TestAPausedCameraResumesWithAKeyFrame(t *testing.T) {
 }
 
 // encode runs an encoder that makes a share of its target, a lag late, and returns how much of the allowed rate was
-// sent over the last 10 of 30 seconds, and the highest target as a share of the allowed rate.
-func encode(yield float64, lag int, allowed func(second int) Rate) (used, highest float64) {
+// sent over the last 10 of 30 seconds, the highest target as a share of that rate, and how often it discarded.
+func encode(yield func(second int) float64, lag int, allowed func(second int) Rate) (used, highest float64, discards int) {
 	const fps = 15
 	pacer := NewPacer[struct{}](0, testDeadline)
 	targets := make([]Rate, lag)
@@ -142,23 +142,34 @@ func encode(yield float64, lag int, allowed func(second int) Rate) (used, highes
 		pacer.Follow(now, Constant(rate))
 		plan := pacer.Plan(now)
 		targets, highest = append(targets, plan.Target), max(highest, float64(plan.Target)/float64(rate))
-		size, key := yield*float64(max(targets[frame], Floor))*125/fps*30/33, plan.Key || frame%30 == 0
+		size, key := yield(frame/fps)*float64(max(targets[frame], Floor))*125/fps*30/33, plan.Key || frame%30 == 0
 		if key {
 			size *= 4
 		}
-		pacer.Push(now, Frame[struct{}]{Captured: now, Left: int(size), Key: key})
+		if pacer.Push(now, Frame[struct{}]{Captured: now, Left: int(size), Key: key}) > 0 {
+			discards++
+		}
 	}
-	return sent / offered, highest
+	return sent / offered, highest, discards
+}
+
+func always[T any](value T) func(int) T { return func(int) T { return value } }
+
+func TestAStillSceneThatComesToLifeLosesFewFrames(t *testing.T) {
+	stillThenBusy := func(second int) float64 { return 0.2 + 0.8*float64(second/15) }
+	if _, _, discards := encode(stillThenBusy, 0, always[Rate](2000)); discards > 3 {
+		t.Errorf("frames were discarded %d times", discards)
+	}
 }
 
 func TestAnEncoderThatUndershootsByAQuarterStillFillsItsGrant(t *testing.T) {
-	if used, _ := encode(0.75, 0, func(int) Rate { return 2000 }); used < 0.94 {
+	if used, _, _ := encode(always(0.75), 0, always[Rate](2000)); used < 0.94 {
 		t.Errorf("%.0f%% of the grant was used", 100*used)
 	}
 }
 
 func TestALaggingEncoderIsNotTakenForAWeakOne(t *testing.T) {
-	if _, highest := encode(0.99, 10, func(second int) Rate { return Rate(1000 + 1000*(second/10)) }); highest > 1.01 {
+	if _, highest, _ := encode(always(0.99), 10, func(second int) Rate { return Rate(1000 + 1000*(second/10)) }); highest > 1.01 {
 		t.Errorf("the target reached %.2f of the grant", highest)
 	}
 }

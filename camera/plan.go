@@ -24,14 +24,15 @@ type Plan struct {
 // costs less than that, since a late frame still lets the ones after it decode.
 func (p *Pacer[T]) Plan(now time.Duration) Plan {
 	rate, _ := p.schedule.At(now)
+	frameGap := min(now-p.planned, p.deadline)
+	p.planned = now
 	if rate == 0 {
 		return Plan{Discarded: p.Abandon()}
 	}
-	frameGap := min(now-p.planned, p.deadline)
-	p.planned = now
 	all, timely := p.forecast(now, rate)
 	if timely.frames < all.frames && all.sent+frameGap+transit > now+p.deadline {
 		p.broken, all = true, timely
+		p.steering.gain = min(p.steering.gain, 1) // it may have been a still scene, not a weak encoder
 	}
 	p.steering.adjust(rate, frameGap, all.sent-now)
 	return Plan{Target: p.Target(now), Key: p.broken}

@@ -6,6 +6,7 @@
 package relay
 
 import (
+	"errors"
 	"fmt"
 	"net/netip"
 	"time"
@@ -54,6 +55,9 @@ type gathered struct {
 
 // New opens the relay's socket.
 func New(network actor.Network, config Config) (*Relay, error) {
+	if config.Key.Camera != 0 {
+		return nil, errors.New("a relay needs its station's relay key, not a camera's")
+	}
 	r := &Relay{key: config.Key, finder: locate.NewFinder(config.Key, config.Run, config.Controllers)}
 	r.writer.Serial = config.Run
 	var err error
