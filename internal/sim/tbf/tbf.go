@@ -27,8 +27,10 @@ import (
 const (
 	// followEvery is the width of the steps by which the queue's rate follows the scripted capacity.
 	followEvery = 25 * time.Millisecond
-	// burstBytes lets the queue keep its rate when its timer is late. Each change of rate gives that much away.
-	burstBytes  = 256 << 10
+	// burstTime of the link's maximum lets the queue keep its rate when its timer is late. Each change of rate gives
+	// that much away.
+	burstTime   = 3500 * time.Microsecond
+	leastBurst  = 8 << 10
 	sendBacklog = 1 << 16
 	// leastMbps stands for an outage, since tbf takes no rate of zero.
 	leastMbps = 0.01
@@ -95,9 +97,13 @@ func join(router, host namespace, device string, ip netip.Addr) error {
 	)
 }
 
+func burstBytes(script *scenario.Link) float64 {
+	return max(burstTime.Seconds()*script.Max.Mbps()*1e6/8, leastBurst)
+}
+
 func setRate(script *scenario.Link, mbps float64) string {
-	return fmt.Sprintf("qdisc replace dev out root handle 1: tbf rate %.0fkbit burst %d limit %.0f\n",
-		1000*max(mbps, leastMbps), burstBytes, script.Buffer.Seconds()*script.Max.Mbps()*1e6/8)
+	return fmt.Sprintf("qdisc replace dev out root handle 1: tbf rate %.0fkbit burst %.0f limit %.0f\n",
+		1000*max(mbps, leastMbps), burstBytes(script), script.Buffer.Seconds()*script.Max.Mbps()*1e6/8)
 }
 
 // stepRate is the rate for the step that starts at a time. On a slope every step changes the rate, and so refills the
@@ -107,7 +113,7 @@ func stepRate(script *scenario.Link, at time.Duration) float64 {
 	if middle.Slope == 0 {
 		return middle.Mbps
 	}
-	return max(middle.Mbps-burstBytes*8/1e6/followEvery.Seconds(), middle.Mbps/2)
+	return max(middle.Mbps-burstBytes(script)*8/1e6/followEvery.Seconds(), middle.Mbps/2)
 }
 
 // follow feeds one tc process the scripted rates, each at its time.
