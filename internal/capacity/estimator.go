@@ -2,6 +2,8 @@
 //
 // The work is split where the data is. A Tracker, in the meter, sees every few milliseconds of arrivals and reports the
 // rate that should be sent. An Estimator, in each replica, turns that into grants' terms, and stands in for a silent meter.
+//
+// Where they are floats, times are in seconds and rates in kbit/s.
 package capacity
 
 import (

@@ -5,8 +5,6 @@ import (
 	"time"
 )
 
-// Inside this package, times are in seconds and rates in kbit/s, as floats.
-
 // Reading sums up a few milliseconds of arrivals.
 type Reading struct {
 	Packets, Bytes int
@@ -27,8 +25,6 @@ const (
 	// noisePerSpeed is the most noise, for each kbit/s, at which a speed is believed. On a slow link, jitter changes
 	// while its few packets are timed.
 	noisePerSpeed = 0.010 / 15000
-	// leastShare bounds what is put down to others' traffic, in case the spacing comes from a faster hop.
-	leastShare = 0.35
 	// kbitPerSpeed is how much may arrive for each reading that shows a speed, on a link with few packets.
 	kbitPerSpeed = 250
 	// swingSpan is about the time that steering takes to answer a change.
@@ -57,18 +53,6 @@ type history struct {
 	// swing is how far the delay usually moves in swingSpan. It is a median, so rare drops do not count.
 	swing float64
 }
-
-// window is what happened over the latest readings.
-type window struct {
-	span          float64
-	arrived, lost float64 // rates
-	delay         float64 // the mean
-	rise          float64 // of the delay
-	speed         float64 // 0 unless enough readings showed one
-}
-
-// sent is the rate at which the window's packets were sent: over less time than they arrived in, if the delay rose.
-func (w window) sent() float64 { return (w.arrived + w.lost) / max(1-w.rise/w.span, 0.05) }
 
 func (h *history) back(n int) *point { return &h.points[(h.count-1-n)%historyLength] }
 
@@ -153,7 +137,8 @@ func (h *history) last(n int) window {
 		span: span, arrived: (to.kbit - from.kbit) / span, lost: (to.lostKbit - from.lostKbit) / span,
 		delay: (to.delaySum - from.delaySum) / float64(n), rise: to.delay - from.delay,
 	}
-	if count := to.speedCount - from.speedCount; count > 0 && (3*count >= float64(n) || count*kbitPerSpeed >= to.kbit-from.kbit) {
+	count := to.speedCount - from.speedCount
+	if count > 0 && (3*count >= float64(n) || count*kbitPerSpeed >= to.kbit-from.kbit) {
 		w.speed = (to.speedSum - from.speedSum) / count
 	}
 	return w
@@ -165,8 +150,9 @@ type measure struct {
 	window          window
 }
 
-// steadiest measures a rate over the longest window, from a span up to limit readings, that agrees with every shorter one.
-// That is long and exact while the rate holds still, and short as soon as it moves by more than jitter can explain.
+// steadiest measures a rate over the longest window, of at most limit readings, that agrees with every shorter one
+// down to the shortest span. That is long and exact while the rate holds still, and short as soon as it moves by more
+// than jitter can explain.
 func (h *history) steadiest(shortest float64, limit int, rateOf func(window) float64) measure {
 	m := measure{high: math.Inf(1)}
 	limit = min(limit, h.depth())
@@ -185,23 +171,3 @@ func (h *history) steadiest(shortest float64, limit int, rateOf func(window) flo
 	}
 	return m
 }
-
-// full reports whether packets came at the wire's speed throughout.
-func (w window) full() bool { return w.speed > 0.9*w.arrived && w.arrived > 0.97*w.speed }
-
-// share is the part of the wire's speed that arrives, within reason.
-func (w window) share() float64 {
-	if w.speed <= w.arrived {
-		return 1
-	}
-	return max(w.arrived/w.speed, leastShare)
-}
-
-// left is what others' traffic leaves of the link, if a queue stood. That is not what arrived: a queue that grows
-// delays the others too, so sending more wins a greater share.
-func (w window) left() float64 {
-	wire := w.arrived / w.share()
-	return max(wire-(wire-w.arrived)/max(1-w.rise/w.span, 0.5), w.arrived/2)
-}
-
-func linkSpeed(w window) float64 { return w.speed }

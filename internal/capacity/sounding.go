@@ -133,9 +133,14 @@ func (t *Tracker) followSounding(s *sounding) {
 
 // level reports whether the delay stayed the same over a window, and not because the link is plainly full.
 func (t *Tracker) level(w window) bool {
-	tolerance := 0.0005 + t.history.noise/3
-	return w.span > proofSpan*0.9 && !w.full() && !t.losses.overflowing(w) && math.Abs(w.rise) < 3*tolerance &&
-		t.history.bend(t.history.readingsIn(w.span)/2) < 2*tolerance && math.Abs(t.history.over(w.span/4).delay-w.delay) < tolerance
+	h := &t.history
+	if w.span < proofSpan*0.9 || w.full() || t.losses.overflowing(w) {
+		return false
+	}
+	// The bend catches a queue that turns from draining to filling, as a falling capacity passes the rate.
+	tolerance := leastSwing + h.noise/3
+	return math.Abs(w.rise) < 3*tolerance && h.bend(h.readingsIn(w.span)/2) < 2*tolerance &&
+		math.Abs(h.over(w.span/4).delay-w.delay) < tolerance
 }
 
 // suspect reports whether the capacity has fallen with no word from the wire's speed.

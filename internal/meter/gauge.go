@@ -20,6 +20,8 @@ const (
 	maxSenders = 1 << 16
 	// longestLoss is the longest gap in a counter that is taken for loss rather than a restart.
 	longestLoss = 1000
+	// furthestOvertaken is the longest step back that is taken for a late or repeated packet.
+	furthestOvertaken = 16
 )
 
 // sender is what the gauge remembers of one camera.
@@ -64,10 +66,15 @@ func (g *gauge) add(a Arrival) {
 		s = &sender{offset: a.At - a.Sent - g.delay, counter: a.Counter - 1}
 		g.senders[a.Source] = s
 	}
-	if missing := a.Counter - s.counter - 1; g.place(s, a) && missing < longestLoss && s.heard >= g.watchedFrom {
-		g.reading.Lost += int(missing)
+	watched := g.place(s, a) && s.heard >= g.watchedFrom
+	switch step := int(int16(a.Counter - s.counter)); {
+	case !watched || step > longestLoss || step < -furthestOvertaken:
+		s.counter = a.Counter
+	case step > 0:
+		g.reading.Lost += step - 1
+		s.counter = a.Counter
 	}
-	s.counter, s.heard = a.Counter, a.At
+	s.heard = a.At
 	g.spacing.add(g.last, a)
 	g.reading.Packets++
 	g.reading.Bytes += int(a.Size)

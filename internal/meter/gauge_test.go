@@ -93,6 +93,16 @@ func TestGapsInCountersAreLossUnlessNobodyWatched(t *testing.T) {
 	}
 }
 
+func TestALatePacketCountsAsLostOnlyOnce(t *testing.T) {
+	g := newGauge()
+	for _, counter := range []uint16{1, 3, 4, 5, 2, 2, 6} {
+		g.add(Arrival{Size: 1200, Counter: counter})
+	}
+	if lost := g.take(0).Lost; lost != 1 {
+		t.Errorf("lost %d", lost)
+	}
+}
+
 func TestStraySendersTakeBoundedMemory(t *testing.T) {
 	g := newGauge()
 	for source := range uint32(2 * maxSenders) {
