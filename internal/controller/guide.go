@@ -23,7 +23,7 @@ func (g *guide) forget(station uint32) { delete(g.generations, station) }
 func (g *guide) answer(from wire.Route, header wire.Header, datagram []byte) {
 	state := g.core.Directory()
 	station := state.Station(header.Station)
-	if station == nil || wire.PeekPlacement(datagram) >= station.Placed || !g.core.load.mayReply(from) {
+	if station == nil || wire.PeekPlacement(datagram, &g.report) >= station.Placed || !g.core.load.mayReply(from) {
 		return
 	}
 	key, ok := g.open(station, header.Camera, datagram)

@@ -1,14 +1,10 @@
 package wire
 
-import "encoding/binary"
-
-// PeekPlacement reads a Report's Placement without authenticating it, so that a node need not open every report
-// to find the few that are out of date. It is the last field, and follows another varint.
-func PeekPlacement(report []byte) uint64 {
-	start := max(len(report)-1, 0)
-	for start > 0 && report[start-1] >= 0x80 {
-		start--
+// PeekPlacement reads a Report's Placement without authenticating it, into scratch, so that a node need not find
+// the key of every report to answer the few that are out of date. It is 0 if the report is malformed.
+func PeekPlacement(report []byte, scratch *Report) uint64 {
+	if _, body, err := split(report); err != nil || scratch.read(body) != nil {
+		return 0
 	}
-	version, _ := binary.Uvarint(report[start:])
-	return version
+	return scratch.Placement
 }

@@ -84,6 +84,10 @@ func (m *Report) Open(datagram []byte, key *Key) error {
 	if err != nil {
 		return err
 	}
+	return m.read(body)
+}
+
+func (m *Report) read(body reader) error {
 	*m = Report{Boot: body.id(), Clock: body.time(), Samples: m.Samples[:0]}
 	flags := body.byte()
 	m.Starved = flags&reportStarved != 0
