@@ -1,0 +1,45 @@
+# Floods and overload
+
+## The problem
+
+One sender must not starve other cameras, and a node that is short of CPU must spend it on incidents, brakes and
+renewals. Virtual time has no CPU and no socket buffer, so there a flood changed nothing from the first day. Only real
+sockets could show the danger: once a node reads more slowly than datagrams come, the kernel drops everyone's.
+
+## What we measured
+
+Three nodes and 500 cameras, with three threads flooding each node over loopback for 6 s, on a busy shared machine
+(`go test -tags e2e ./deploy -run Flood -v -flooders 3`). The figure is the longest that any camera waited for a grant,
+where 100 ms is normal. One run each, at 270,000 to 420,000 datagrams a second to each node:
+
+| flood | no defence | a ration while the socket is full (bcf7a15) | a ration that prolongs itself (50f016a) |
+| --- | --: | --: | --: |
+| garbage | 122 | 121 | 102 |
+| forged reports | 147 | 131 | 103 |
+| one replayed report | 3,032 | 503 | 110 |
+
+We had expected forgeries to be the worst, since each costs a key derivation. The replay was: it is authentic, names
+an old boot and an old placement, and so earns two answers. Sending costs several times more than reading.
+
+## Options
+
+- **A limit for each camera or each source address.** A replay carries the victim's id, and an address can be forged,
+  so the flood would use up the victim's allowance. Rejected.
+- **Several sockets, chosen by the kernel's hash.** It confines a flood to a share of the senders, but that share then
+  starves, and batches get smaller all the time. Not built.
+- **Ration the answers to strangers** (chosen). While the socket stays full, a turn sends at most 16 challenges and
+  placements. Grants, brakes and refusals are never rationed, nor is anything through a relay. Nothing is dropped
+  unread, and no sender has to be identified.
+
+The first ration ended as soon as the socket emptied, which the ration itself brought about. The node then fell behind
+again for sixteen turns, long enough to overflow. Using the ration up now prolongs it.
+
+What remains: during a flood, a camera that reboots and has no relay competes with the flood for its challenge. And a
+flood faster than one thread can read, which we could not produce here, needs a firewall.
+
+## Overload
+
+The core reads no clock, so it cannot time itself. It takes two signs from its driver instead: a station's timer that
+runs 25 ms late, and sixteen turns in a row that did not empty the socket. Either makes every station skip accuracy
+samples for half a second. Learning from them is about a third of the loop's time, and curves change far more slowly
+than leases expire.
