@@ -18,7 +18,7 @@ where 100 ms is normal. One run each, at 270,000 to 420,000 datagrams a second t
 | forged reports | 147 | 131 | 103 |
 | one replayed report | 3,032 | 503 | 110 |
 
-We had expected forgeries to be the worst, since each costs a key derivation. The replay was: it is authentic, names
+Forgeries did no harm, although each costs a key derivation. The replay did: it is authentic, names
 an old boot and an old placement, and so earns two answers. Sending costs several times more than reading.
 
 ## Options

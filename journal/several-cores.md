@@ -27,7 +27,7 @@ A profile of one node with 23,000 cameras showed where the loop's time went:
   race detector covers those. One mutex guards the socket and Raft. By the table, four threads should about double what
   a node can do.
 
-We began to write a cost model to decide when forking pays. The driver has a clock, so it needs none: the loop works
+Our first thought was a cost model to decide when forking pays. The driver has a clock, so it needs none: the loop works
 alone, and calls for help only if the turn is still going after a while. A small node never forks.
 
 ## Measured
