@@ -431,7 +431,7 @@ components:
           format: double
           type: number
         refusal:
-          description: no_leader (it may yet take effect), camera_silent (it has priority once it is heard) or unknown_camera.
+          description: no_leader (it may yet take effect), camera_silent (it has priority once it is heard), key_revoked or unknown_camera.
           type: string
       required:
         - camera

@@ -64,6 +64,7 @@ func TestTokensNameWhoActedAndCanBeRevoked(t *testing.T) {
 	ana := c.via(3).with(made.Secret)
 	await(ana, "GET /v1/whoami", nil, func(token api.Token) bool { return token.Name == "ana" })
 	call[api.Token](ana, "DELETE /v1/tokens/operate", nil)
+	ana.refused("POST /v1/tokens", api.Token{Name: "Cameras", Role: directory.Read}, http.StatusUnprocessableEntity, "keeps that name")
 	ana.refused("DELETE /v1/tokens/ana", nil, http.StatusConflict, "last token")
 	ana.refused("POST /v1/tokens", api.Token{Name: "Ana", Role: directory.Read}, http.StatusConflict, "already")
 	trail := call[[]directory.Record](ana, "GET /v1/audit", nil)

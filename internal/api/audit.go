@@ -12,7 +12,11 @@ import (
 	"example.com/tidegate/internal/node"
 )
 
-const auditEvery = 30 * time.Second
+const (
+	auditEvery = 30 * time.Second
+	// camerasActor is a name that no token may have.
+	camerasActor = "cameras"
+)
 
 func (s *Server) mountAudit() {
 	Handle(s, Route{Method: http.MethodGet, Path: "/v1/audit", ID: "audit", Role: directory.Read,
@@ -51,7 +55,7 @@ func (s *Server) auditCameras(ctx context.Context) {
 		var records []directory.Record
 		for id, cameras := range waiting {
 			if station := s.Node.Directory().Station(id); station != nil && time.Since(recorded[id]) >= auditEvery {
-				records = append(records, directory.Record{Time: s.Node.Wall().UTC(), Actor: "cameras", Action: "incident.request",
+				records = append(records, directory.Record{Time: s.Node.Wall().UTC(), Actor: camerasActor, Action: "incident.request",
 					Detail: fmt.Sprintf("%s at %s", directory.Abridge(cameras), station.Name)})
 				recorded[id] = time.Now()
 				delete(waiting, id)

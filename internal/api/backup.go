@@ -22,7 +22,7 @@ func (s *Server) mountBackup() {
 			if err != nil {
 				return Snapshot{}, err
 			}
-			s.Audit(s.Record(ctx, "backup", "the whole directory"))
+			s.Audit(s.Record(ctx, "directory.read", "for a backup, or a new node's files"))
 			return Snapshot{Fingerprint: config.Fingerprint(s.Node.Secret), Directory: directory.Encode(state)}, nil
 		})
 }

@@ -52,7 +52,7 @@ type IncidentAnswers struct {
 // IncidentAnswer is a committed grant, or a refusal.
 type IncidentAnswer struct {
 	Camera      string  `json:"camera"`
-	Refusal     string  `json:"refusal,omitempty" doc:"no_leader (it may yet take effect), camera_silent (it has priority once it is heard) or unknown_camera."`
+	Refusal     string  `json:"refusal,omitempty" doc:"no_leader (it may yet take effect), camera_silent (it has priority once it is heard), key_revoked or unknown_camera."`
 	RateMbps    float64 `json:"rate_mbps,omitempty" doc:"Granted now."`
 	HeadingMbps float64 `json:"heading_mbps,omitempty" doc:"What it gets as other cameras' leases expire."`
 }
@@ -99,9 +99,12 @@ func (s *Server) incident(ctx context.Context, remote Remote[order, []station.An
 	result := IncidentAnswers{Station: entry.Name, ForS: lasts.Seconds(), Cameras: []IncidentAnswer{}}
 	for i, camera := range found.Cameras {
 		answer := IncidentAnswer{Camera: camera.Name}
-		if err != nil {
+		switch {
+		case err != nil:
 			answer.Refusal = "no_leader"
-		} else if lasts > 0 {
+		case lasts > 0 && camera.Revoked:
+			answer.Refusal = "key_revoked"
+		case lasts > 0:
 			answer.Refusal, answer.RateMbps, answer.HeadingMbps = answers[i].Refusal, answers[i].Rate.Mbps(), answers[i].Heading.Mbps()
 		}
 		result.add(answer)

@@ -52,6 +52,9 @@ func (s *Server) addToken(ctx context.Context, in *Body[Token]) (NewToken, error
 	if err := directory.CheckName("token", token.Name); err != nil {
 		return NewToken{}, huma.Error422UnprocessableEntity(err.Error())
 	}
+	if directory.Fold(token.Name) == camerasActor {
+		return NewToken{}, huma.Error422UnprocessableEntity("the audit trail keeps that name for the cameras themselves")
+	}
 	return token, s.Change(ctx, func(state *directory.State) (*directory.Change, error) {
 		cluster := state.Cluster
 		if slices.ContainsFunc(cluster.Tokens, tokenNamed(token.Name)) {

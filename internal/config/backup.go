@@ -22,8 +22,13 @@ func (b Backup) checksum() string {
 	return digest(fmt.Append(nil, b.Secrets.Cluster[:], b.Secrets.Authority), b.Directory)
 }
 
-// SaveBackup writes a backup of an encoded directory.State.
+// SaveBackup writes a backup of an encoded directory.State. It replaces nothing but an earlier backup.
 func SaveBackup(path string, secrets Secrets, state []byte) error {
+	if info, err := os.Stat(path); err == nil && info.Size() > 0 {
+		if _, _, err := LoadBackup(path); err != nil {
+			return fmt.Errorf("%s exists and is not a whole backup, so it was left alone; choose another name", path)
+		}
+	}
 	backup := Backup{Version: Version, Taken: time.Now().UTC(), Secrets: secrets, Directory: state}
 	backup.Checksum = backup.checksum()
 	text, err := json.MarshalIndent(backup, "", "  ")

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/tls"
 	"io/fs"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -12,6 +13,7 @@ import (
 
 	"example.com/tidegate/internal/config"
 	"example.com/tidegate/internal/directory"
+	"example.com/tidegate/internal/wire"
 )
 
 func must[T any](value T, err error) T {
@@ -127,5 +129,33 @@ func TestABackupReadsBackUnlessItIsDamaged(t *testing.T) {
 		if _, _, err := config.LoadBackup(path); err == nil {
 			t.Error("a damaged backup was read")
 		}
+	}
+	if config.SaveBackup(filepath.Join(dir, config.AuthorityKeyFile), cluster.Secrets, nil) == nil {
+		t.Error("a backup replaced another file")
+	}
+}
+
+func TestAnyNameMakesAFileAndOnlyVoidKeysAreRemoved(t *testing.T) {
+	dir, long := t.TempDir(), strings.Repeat("駅", directory.MaxNameLength-1)
+	device := config.Device{Version: config.Version, Station: long, Key: new(wire.Secret).MeterKey(1), Controllers: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7400")}}
+	write := func(names ...string) []string {
+		station := config.StationDevices{Meter: device, Relay: device}
+		for _, device.Camera = range names {
+			station.Cameras = append(station.Cameras, device)
+		}
+		if err := config.WriteDevices(dir, []config.StationDevices{station}); err != nil {
+			t.Fatal(err)
+		}
+		return must(filepath.Glob(dir + "/stations/*/cameras/*"))
+	}
+	files := write(long+"1", long+"2", "gone")
+	if len(files) != 3 {
+		t.Fatalf("got %q", files)
+	}
+	if err := config.WriteFile(files[0]+".old", must(os.ReadFile(files[0]))); err != nil {
+		t.Fatal(err)
+	}
+	if files = write(long+"1", long+"2"); len(files) != 3 || filepath.Base(files[0]) != "gone.yaml.old" {
+		t.Errorf("got %q", files)
 	}
 }

@@ -3,7 +3,10 @@ package config
 import (
 	"errors"
 	"net/url"
+	"os"
 	"path/filepath"
+	"strings"
+	"unicode"
 
 	"example.com/tidegate/internal/directory"
 	"example.com/tidegate/internal/inventory"
@@ -43,19 +46,57 @@ func Devices(secret wire.Secret, state *directory.State, stations []*directory.S
 	return all, nil
 }
 
-// WriteDevices writes stations/STATION/{meter.yaml,relay.yaml,cameras/CAMERA.yaml} under dir. Names are escaped as in a URL.
+// WriteDevices writes stations/STATION/{meter.yaml,relay.yaml,cameras/CAMERA.yaml} under dir, and removes the files
+// of those stations' cameras that no longer have a key.
 func WriteDevices(dir string, stations []StationDevices) error {
 	for _, station := range stations {
-		home := filepath.Join(dir, "stations", url.PathEscape(station.Meter.Station))
-		err := errors.Join(Save(filepath.Join(home, "meter.yaml"), station.Meter), Save(filepath.Join(home, "relay.yaml"), station.Relay))
+		home := filepath.Join(dir, "stations", fileName(station.Meter.Station))
+		err := errors.Join(Save(filepath.Join(home, "meter.yaml"), station.Meter), Save(filepath.Join(home, "relay.yaml"), station.Relay),
+			writeCameras(filepath.Join(home, "cameras"), station.Cameras))
 		if err != nil {
 			return err
 		}
-		for _, camera := range station.Cameras {
-			if err := Save(filepath.Join(home, "cameras", url.PathEscape(camera.Camera)+".yaml"), camera); err != nil {
+	}
+	return nil
+}
+
+func writeCameras(dir string, cameras []Device) error {
+	written := map[string]bool{}
+	for _, camera := range cameras {
+		name := fileName(camera.Camera) + ".yaml"
+		if err := Save(filepath.Join(dir, name), camera); err != nil {
+			return err
+		}
+		written[name] = true
+	}
+	files, _ := os.ReadDir(dir) // a station may never have had a camera
+	for _, file := range files {
+		if written[file.Name()] {
+			continue
+		}
+		path := filepath.Join(dir, file.Name())
+		if old, err := LoadDevice(path); err == nil && fileName(old.Camera)+".yaml" == file.Name() {
+			if err := os.Remove(path); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// fileName escapes a name as in a URL, but keeps letters of any script. One too long for a file ends in a hash.
+func fileName(name string) string {
+	const longest = 200 // bytes
+	var escaped strings.Builder
+	for _, r := range name {
+		if escaped.Len() >= longest {
+			return escaped.String() + "~" + digest([]byte(name))
+		}
+		if unicode.IsLetter(r) || unicode.IsMark(r) {
+			escaped.WriteRune(r)
+		} else {
+			escaped.WriteString(url.PathEscape(string(r)))
+		}
+	}
+	return escaped.String()
 }

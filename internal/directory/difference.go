@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -120,7 +121,7 @@ func Compare(old, state *State) ([]Difference, error) {
 		case before != nil:
 			differences = append(differences, removal(before))
 		}
-		if err := first(oldErr, err); err != nil {
+		if err := cmp.Or(oldErr, err); err != nil {
 			return nil, err
 		}
 	}

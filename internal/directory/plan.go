@@ -77,7 +77,7 @@ func (p *planner) add(stored Station, old inventory.Station) *draft {
 }
 
 func (p *planner) declareStation(row StationRow) error {
-	if err := CheckName("station", row.Name); err != nil {
+	if err := row.Check(); err != nil {
 		return err
 	}
 	d := p.byName[Fold(row.Name)]
@@ -93,7 +93,7 @@ func (p *planner) declareStation(row StationRow) error {
 }
 
 func (p *planner) declareCamera(row CameraRow, onlyListed bool) error {
-	if err := first(CheckName("station", row.Station), CheckName("camera", row.Name)); err != nil {
+	if err := row.Check(); err != nil {
 		return err
 	}
 	d := p.byName[Fold(row.Station)]

@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -102,20 +103,19 @@ func checkRange(field string, value *float64, low, high float64) error {
 	return fmt.Errorf("%s is %g, but must be from %g to %g", field, *value, low, high)
 }
 
-// first returns the first error that is not nil.
-func first(errs ...error) error {
-	for _, err := range errs {
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+// Check finds what is wrong with a row by itself.
+func (r StationRow) Check() error {
+	return cmp.Or(CheckName("station", r.Name), checkRange("max_mbps", r.MaxMbps, lease.Floor.Mbps(), maxLinkMbps))
+}
+
+// Check finds what is wrong with a row by itself.
+func (r CameraRow) Check() error {
+	low, high := lease.Floor.Mbps(), lease.Ceiling.Mbps()
+	return cmp.Or(CheckName("station", r.Station), CheckName("camera", r.Name), checkRange("weight", r.Weight, minWeight, maxWeight),
+		checkRange("min_mbps", r.MinMbps, low, high), checkRange("max_mbps", r.MaxMbps, low, high))
 }
 
 func (r StationRow) fill(station *inventory.Station) error {
-	if err := checkRange("max_mbps", r.MaxMbps, lease.Floor.Mbps(), maxLinkMbps); err != nil {
-		return err
-	}
 	setRate(&station.Max, r.MaxMbps)
 	set(&station.AllowPause, r.AllowPause)
 	if station.Max == 0 {
@@ -125,12 +125,6 @@ func (r StationRow) fill(station *inventory.Station) error {
 }
 
 func (r CameraRow) fill(camera *inventory.Camera) error {
-	low, high := lease.Floor.Mbps(), lease.Ceiling.Mbps()
-	err := first(checkRange("weight", r.Weight, minWeight, maxWeight),
-		checkRange("min_mbps", r.MinMbps, low, high), checkRange("max_mbps", r.MaxMbps, low, high))
-	if err != nil {
-		return err
-	}
 	set(&camera.Group, r.Group)
 	set(&camera.Weight, r.Weight)
 	setRate(&camera.Min, r.MinMbps)

@@ -50,7 +50,7 @@ func read(file string, in io.Reader, columns []sheet.Column) (*reader, error) {
 
 func (r *reader) source(row sheet.Row) string { return fmt.Sprintf("%s:%d", r.file, row.Line) }
 
-// number is nil if the sheet lacks the column, and blank if the cell is empty.
+// number is nil if the sheet lacks the column or the cell is bad, and blank if the cell is empty.
 func (r *reader) number(row sheet.Row, column string, blank float64) *float64 {
 	if !r.Has(column) {
 		return nil
@@ -61,6 +61,7 @@ func (r *reader) number(row sheet.Row, column string, blank float64) *float64 {
 	number, err := row.Number(column)
 	if err != nil {
 		r.problems = append(r.problems, err.Error())
+		return nil
 	}
 	return &number
 }
@@ -92,9 +93,12 @@ func ReadStations(file string, in io.Reader) (rows []directory.StationRow, ignor
 		}
 		if row.Text("max_mbps") == "" {
 			r.problems = append(r.problems, row.Errorf("max_mbps", "is empty").Error())
+			continue
 		}
-		rows = append(rows, directory.StationRow{Source: r.source(row), Name: row.Text("name"),
-			MaxMbps: r.number(row, "max_mbps", 0), AllowPause: r.yesOrNo(row, "allow_pause")})
+		station := directory.StationRow{Source: r.source(row), Name: row.Text("name"),
+			MaxMbps: r.number(row, "max_mbps", 0), AllowPause: r.yesOrNo(row, "allow_pause")}
+		r.problems.Add(station.Source, station.Check())
+		rows = append(rows, station)
 	}
 	return rows, r.Ignored, r.problems.Err()
 }
@@ -113,6 +117,7 @@ func ReadCameras(file string, in io.Reader) (rows []directory.CameraRow, ignored
 		if r.Has("group") {
 			camera.Group = new(row.Text("group"))
 		}
+		r.problems.Add(camera.Source, camera.Check())
 		rows = append(rows, camera)
 	}
 	return rows, r.Ignored, r.problems.Err()

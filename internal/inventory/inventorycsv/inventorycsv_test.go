@@ -43,8 +43,8 @@ func TestAMissingColumnIsLeftAloneAndAMisspeltOneIsNamed(t *testing.T) {
 }
 
 func TestEveryBadRowIsNamed(t *testing.T) {
-	_, _, err := inventorycsv.ReadStations("s.csv", strings.NewReader("name,max_mbps,pause\na,fast,yes\nb,100,maybe\nc,,no\nTotal,100,\n"))
-	for _, want := range []string{`s.csv:2: max_mbps: "fast"`, `s.csv:3: allow_pause: "maybe"`, "s.csv:4: max_mbps: is empty", "s.csv:5: name"} {
+	_, _, err := inventorycsv.ReadStations("s.csv", strings.NewReader("name,max_mbps,pause\na,fast,yes\nb,100,maybe\nc,,no\nTotal,100,\nd,-1,\n"))
+	for _, want := range []string{`s.csv:2: max_mbps: "fast"`, `s.csv:3: allow_pause: "maybe"`, "s.csv:4: max_mbps: is empty", "s.csv:5: name", "s.csv:6: max_mbps is -1"} {
 		if err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%v lacks %s", err, want)
 		}
