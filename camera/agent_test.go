@@ -254,4 +254,9 @@ func TestRelayIsUsedOnlyWhileItWorks(t *testing.T) {
 	b.reports = nil
 	b.feed(testNodes[0], shortestShun-100*ms)
 	expect("once only leaving the relay out has helped", testNodes)
+	for fedAt := b.now; !b.routes.bypassed; b.run(50 * ms) {
+		if b.now-fedAt > lease.Period {
+			t.Fatal("the lease ran out before the camera left out the same relay again")
+		}
+	}
 }

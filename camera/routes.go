@@ -17,7 +17,7 @@ const (
 	// trialEvery is how often a lost camera tries without its relay. Those that are trying when a leader comes back
 	// get their grants directly for a while, which costs the leader far more.
 	trialEvery = 8 * time.Second
-	// A relay that did the latter is left alone for a time that doubles within these bounds.
+	// A relay that brings nothing down is left alone for a time that doubles within these bounds.
 	shortestShun = 2 * time.Second
 	longestShun  = time.Minute
 )
@@ -51,12 +51,13 @@ func (r *routes) fed(now time.Duration, from netip.AddrPort) {
 		r.shun = 0
 	} else if r.bypassed {
 		r.shun = min(max(2*r.shun, shortestShun), longestShun)
-		r.shunUntil = now + r.shun
+		r.shunUntil, r.nextTrial = now+r.shun, now
 	}
 	r.bypassed = false
 }
 
-// report sends a report to every replica. Asking says that it has an unanswered request; starvedFor is negative while grants arrive.
+// report sends a report to every replica. Asking says that it has an unanswered request; starvedFor is negative
+// while grants arrive.
 func (r *routes) report(now time.Duration, datagram []byte, asking bool, starvedFor time.Duration) {
 	lost := starvedFor >= searchAfter
 	r.bypassed = lost && now >= r.nextTrial
