@@ -85,7 +85,9 @@ func TestLeadsEvenOutAfterARollingRestart(t *testing.T) {
 
 func TestAddedNodeGetsItsShareAndThenNothingMoves(t *testing.T) {
 	c := startWithSpare(t, "spread")
-	c.operate(1, func(state *directory.State) (*directory.Change, error) { return state.AddNode(c.Plan.DirectoryNode(3), 0) })
+	c.operate(1, func(state *directory.State) (*directory.Change, error) {
+		return state.AddNode(c.Plan.DirectoryNode(3), 0)
+	})
 	c.wait(10 * time.Second)
 	revision := c.Core(0).Directory().Revision
 	c.requireUnnoticed("[4 4 5 5] [1 1 2 2]")

@@ -165,3 +165,28 @@ func TestStationsComeAndGoOnALiveCluster(t *testing.T) {
 		}
 	}
 }
+
+func TestANodeThatFallsBehindShedsSamplesButGoesOnGranting(t *testing.T) {
+	c := start(t, "{nodes: 1, replicas: 1}")
+	progress := func() (samples int, entries uint64) {
+		c.Core(0).Station(1).VisitCameras(c.Network.Now(), func(camera *station.CameraStatus) { samples += camera.Samples })
+		_, status := c.leader(1)
+		return samples, status.Entries
+	}
+	stutter := func(times int) {
+		for range times {
+			c.Fleet.Pause(0, 140*time.Millisecond)
+			c.wait(150 * time.Millisecond)
+		}
+	}
+	stutter(2)
+	samples, entries := progress()
+	stutter(20)
+	if laterSamples, laterEntries := progress(); laterSamples != samples || laterEntries < entries+20 || !c.Core(0).Stats().Overloaded {
+		t.Errorf("it took %d samples, and made %d entries", laterSamples-samples, laterEntries-entries)
+	}
+	c.wait(3 * time.Second)
+	if laterSamples, _ := progress(); laterSamples == samples || c.Core(0).Stats().Overloaded {
+		t.Error("it still sheds")
+	}
+}

@@ -27,6 +27,7 @@ type registry struct {
 	founding    *directory.State // until the group has a state
 	member      *member          // nil unless this node has a replica of the directory group
 	submissions []*submission
+	nextSubmit  time.Duration
 	balancer    balancer
 	asked       int // counts questions, to take the members in turn
 	nextAsk     time.Duration

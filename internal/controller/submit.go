@@ -28,6 +28,7 @@ func (r *registry) submit(now time.Duration, change directory.Change, patience t
 	if change.ID == 0 {
 		change.ID = r.core.config.Random.Uint64()
 	}
+	r.nextSubmit = now
 	r.submissions = append(r.submissions, &submission{
 		proposal: proposal{ID: change.ID, From: r.core.config.ID, Change: directory.Encode(change)},
 		next:     now, deadline: now + patience, done: done,
@@ -35,8 +36,11 @@ func (r *registry) submit(now time.Duration, change directory.Change, patience t
 }
 
 // resubmit offers the changes that are due to every member, of which only the leader listens.
-func (r *registry) resubmit(now time.Duration) (next time.Duration) {
-	next = actor.Never
+func (r *registry) resubmit(now time.Duration) time.Duration {
+	if now < r.nextSubmit {
+		return r.nextSubmit
+	}
+	r.nextSubmit = actor.Never
 	for _, s := range slices.Clone(r.submissions) {
 		if now >= s.deadline {
 			r.decided(decision{ID: s.proposal.ID})
@@ -48,9 +52,9 @@ func (r *registry) resubmit(now time.Duration) (next time.Duration) {
 				r.send(node, message{Submit: &s.proposal})
 			}
 		}
-		next = min(next, s.next, s.deadline)
+		r.nextSubmit = min(r.nextSubmit, s.next, s.deadline)
 	}
-	return next
+	return r.nextSubmit
 }
 
 func (r *registry) decided(d decision) {

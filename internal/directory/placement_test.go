@@ -29,9 +29,10 @@ func TestADeadNodesStationsFallOnAllTheOthers(t *testing.T) {
 				alive := slices.DeleteFunc(slices.Clone(station.Nodes), func(node uint32) bool { return node == dead })
 				for _, node := range alive {
 					hosts[node] += station.CameraCount
-					if station.Nodes[0] == dead { // either may follow it
+					switch station.Nodes[0] {
+					case dead: // either may follow it
 						leads[node] += station.CameraCount / 2
-					} else if station.Nodes[0] == node {
+					case node:
 						leads[node] += station.CameraCount
 					}
 				}
