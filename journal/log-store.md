@@ -44,4 +44,4 @@ messages and CBOR records were left as they are.
 
 When a write failed, we dropped the messages that waited for it, since Raft survives lost messages. One of them is the
 leader's acknowledgement to itself, which is never repeated. With one proposal in flight and a majority that needed the
-leader, the group stopped for good. It took 2,790 random schedules to show.
+leader, the group stopped for good. One random schedule in 3,000 showed it.

@@ -24,6 +24,7 @@ type election struct {
 	heardAt      time.Duration // from the leader; on a leader, when its log last grew
 	leaderlessAt time.Duration
 	openAt       time.Duration // since when, too, a majority has been able to vote
+	ballotEnd    time.Duration // 0 unless it stands, or has voted
 	campaignAt   time.Duration
 	obstacle     Obstacle // the last one seen while there was no leader
 	obstacleAt   time.Duration
@@ -37,18 +38,16 @@ func (g *group) setRole(state raft.StateType, leader uint64) {
 	g.election.resigned = g.election.resigned || changed && g.state == raft.StateLeader
 	g.state, g.leader = state, leader
 	if hadLeader && leader == 0 {
-		ballotEnd := g.election.campaignAt
 		g.election.leaderlessAt = h.clock
 		g.lineUp()
-		g.election.campaignAt = max(g.election.campaignAt, ballotEnd)
 	}
 	switch {
 	case leader != 0 && state != raft.StateLeader:
-		g.election.campaignAt = 0
+		g.election.ballotEnd = 0
 	case changed && state == raft.StateCandidate:
 		g.awaitBallot()
 	case changed && state == raft.StateLeader:
-		g.election.campaignAt, g.lead, h.peersStale = 0, leadership{since: h.clock, inherited: g.log.last().Index, majorityAt: h.clock}, true
+		g.election.ballotEnd, g.lead, h.peersStale = 0, leadership{since: h.clock, inherited: g.log.last().Index, majorityAt: h.clock}, true
 		g.lead.outrun, g.lead.changeIndex = g.trailsWorld(), g.lead.inherited+1
 		if len(g.log.entries) > 0 {
 			h.stats.Elections++
@@ -108,7 +107,8 @@ func (g *group) peerChanged(p *peer) {
 		g.forgetLeader()
 		g.campaignIfDue()
 	case g.leader == 0 && !p.alive && nodeOf(g.log.vote) == p.id:
-		g.lineUp() // its ballot will never end
+		g.election.ballotEnd = 0 // the candidate has died
+		g.lineUp()
 	case g.leader == 0 && p.alive && slices.Contains(g.associates(), p.id):
 		g.ask(p.id)
 	}
@@ -144,7 +144,7 @@ func (g *group) campaignIfDue() {
 		g.lineUp()
 		return
 	}
-	if h.clock < g.election.campaignAt {
+	if h.clock < g.election.campaignAt || g.inBallot() {
 		return
 	}
 	g.election.campaignAt = h.clock + tick/2
@@ -155,15 +155,21 @@ func (g *group) campaignIfDue() {
 	g.drain()
 }
 
-// awaitBallot leaves a candidate time to win, for which a majority must sync its votes.
+// awaitBallot leaves a candidate time to win.
 func (g *group) awaitBallot() {
 	h := g.host
 	wait := ballot + time.Duration(h.config.Random.Int64N(int64(ballot)))
 	if g.leader == 0 {
 		wait += min(g.contested()/4, time.Second) // the voters may be far apart
 	}
+	g.election.ballotEnd = h.clock + wait
+}
+
+// inBallot reports whether a candidate may still win. A majority must sync its votes, and that is judged afresh,
+// since a voter with a quick disk may have returned.
+func (g *group) inBallot() bool {
 	lag, _ := g.majorityLag()
-	g.election.campaignAt = h.clock + wait + 3*lag
+	return g.election.ballotEnd != 0 && g.host.clock < g.election.ballotEnd+3*lag
 }
 
 // majorityLag is how long the quickest majority of voters takes to sync, if a majority can.
@@ -220,8 +226,8 @@ func (g *group) admitCandidate(m *pb.Message) bool {
 	case g.leader != 0:
 		return g.state == raft.StateLeader && !g.majorityAlive()
 	case g.contested() > orderly || m.GetTerm() <= g.log.term:
-	case g.state == raft.StateCandidate || g.election.campaignAt > g.host.clock+ballot && g.log.vote != m.GetFrom():
-		return false // a ballot is under way
+	case g.inBallot() && g.log.vote != m.GetFrom():
+		return false
 	case theirs.before(mine):
 		g.election.campaignAt = 0 // the sender cannot win without this vote
 		g.campaignIfDue()

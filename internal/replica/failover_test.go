@@ -223,9 +223,8 @@ func TestObstacleNamesWhatHoldsAGroupUp(t *testing.T) {
 		fault func()
 		want  Obstacle
 	}{
-		{func() { c.node(2).syncDelay = slowSync }, NoObstacle},
-		{c.node(3).kill, SlowDisks},
-		{func() { c.node(2).syncDelay = 0 }, NoObstacle},
+		{func() { c.node(3).syncDelay = slowSync }, SlowDisks},
+		{c.node(3).kill, NoObstacle},
 		{func() { c.node(2).disk.Full = true }, SlowDisks},
 		{c.node(2).kill, NoMajority},
 	} {
@@ -287,4 +286,15 @@ func TestFailoverOnBusyMachinesIsQuickWheneverItComes(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestQuickVoterEndsABallotThatWaitsOnASlowDisk(t *testing.T) {
+	c := running(t, 3, 1)
+	c.node(3).syncDelay = time.Second
+	c.run(1500 * time.Millisecond)
+	c.node(1).kill()
+	c.run(350 * time.Millisecond)
+	c.node(1).start()
+	c.run(200 * time.Millisecond)
+	c.requireServed()
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"math/rand/v2"
 
 	"example.com/tidegate/internal/lease"
@@ -14,6 +15,9 @@ func newMemberID(node NodeID, random *rand.Rand) uint64 {
 }
 
 func nodeOf(member uint64) NodeID { return NodeID(member >> 32) }
+
+// validMember leaves out the ids that Raft reserves.
+func validMember(member uint64) bool { return nodeOf(member) != 0 && nodeOf(member) != math.MaxUint32 }
 
 func nodesOf(members []uint64) []NodeID {
 	nodes := make([]NodeID, len(members))

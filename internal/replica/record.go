@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -107,6 +109,9 @@ func (s *storedGroup) add(r *record) bool {
 	if r.Number == 0 {
 		s.member, s.unborn = r.Member, r.Unborn
 		if snapshot := r.Snapshot; snapshot != nil {
+			if !snapshot.sound() {
+				return false
+			}
 			log.reset(snapshot.At, &pb.ConfState{Voters: snapshot.Voters, Learners: snapshot.Learners})
 			s.snapshot = snapshot.Data
 		}
@@ -119,5 +124,12 @@ func (s *storedGroup) add(r *record) bool {
 		log.append([]*pb.Entry{{Term: new(entry.Term), Index: new(index), Type: entry.Type.Enum(), Data: entry.Data}})
 	}
 	log.term, log.vote, log.commit = r.Term, r.Vote, r.Commit
-	return log.holds(log.commit)
+	return log.holds(log.commit) && validMember(s.member)
+}
+
+// sound reports whether Raft would accept the snapshot.
+func (s *storedSnapshot) sound() bool {
+	members := slices.Sorted(slices.Values(slices.Concat(s.Voters, s.Learners)))
+	return s.At.Index > 0 && s.At.Index < math.MaxInt64 && len(s.Voters) > 0 &&
+		validMember(members[0]) && validMember(members[len(members)-1]) && len(slices.Compact(members)) == len(members)
 }

@@ -32,7 +32,7 @@ type Obstacle uint8
 const (
 	NoObstacle Obstacle = iota
 	NoMajority          // this replica is not part of a majority of voters that reach each other
-	SlowDisks           // its own disk fails, or every majority within reach has a slow or failing one
+	SlowDisks           // a voter's disk is slow or failing, and its log or its vote may be needed
 )
 
 // noticeableSync is a sync time that makes up a fair share of an election.
@@ -53,14 +53,19 @@ func (h *Host) Obstacle(group uint32) Obstacle {
 
 func (g *group) noteObstacle() {
 	obstacle := SlowDisks
-	switch lag, ok := g.majorityLag(); {
+	switch {
 	case g.host.disk.err != nil:
 	case !g.votes(g.member) || g.doubt != nil || !g.majority(g.takesPart):
 		obstacle = NoMajority
-	case ok && lag < noticeableSync:
+	case !slices.ContainsFunc(g.voters(), g.slowDisk):
 		return
 	}
 	g.election.obstacle, g.election.obstacleAt = obstacle, g.host.clock
+}
+
+func (g *group) slowDisk(voter uint64) bool {
+	said := g.host.headerOf(nodeOf(voter))
+	return g.host.Alive(nodeOf(voter)) && (said.syncLag >= noticeableSync || said.flags&flagDiskFails != 0)
 }
 
 // Status describes this node's replica of a group, if it has one.
