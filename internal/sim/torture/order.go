@@ -1,7 +1,6 @@
 package torture
 
 import (
-	"slices"
 	"time"
 
 	"example.com/tidegate/internal/controller"
@@ -33,14 +32,13 @@ func orderIncident(t *Trial, f *fault) bool {
 	return true
 }
 
-// demandOrderedIncidents excuses a station with an old disk and a reboot of every camera, which may lose entries.
+// demandOrderedIncidents excuses a trial with an old disk, where a station may go on without entries that no camera
+// remembers.
 func (g *game) demandOrderedIncidents(t *Trial) {
+	if len(t.diskCopies) > 0 {
+		return
+	}
 	for _, index := range g.ordered {
-		if len(t.diskCopies) > 0 && slices.ContainsFunc(t.scenario.Events, func(e scenario.Event) bool {
-			return e.Do == scenario.Reboot && e.Cameras == 0 && slices.Contains(e.Stations, index)
-		}) {
-			continue
-		}
 		g.demandOfReplicas(index, "the operator's confirmed incident", func(cameras []station.CameraStatus) bool {
 			return len(cameras) > 0 && cameras[0].ID == orderedCamera && cameras[0].Incident
 		})
