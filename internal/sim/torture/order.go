@@ -32,13 +32,15 @@ func orderIncident(t *Trial, f *fault) bool {
 	return true
 }
 
-// demandOrderedIncidents excuses a trial with an old disk, where a station may go on without entries that no camera
-// remembers.
+// demandOrderedIncidents excuses a station that went on without a voter while a disk was old, since it may then lack
+// entries that no camera remembers.
 func (g *game) demandOrderedIncidents(t *Trial) {
-	if len(t.diskCopies) > 0 {
-		return
-	}
+	const leastLeap = 1024 // of the term, when a group goes on without a voter
+	claims := g.Fleet.Leaders().Claims
 	for _, index := range g.ordered {
+		if len(t.diskCopies) > 0 && claims[index].Term >= leastLeap {
+			continue
+		}
 		g.demandOfReplicas(index, "the operator's confirmed incident", func(cameras []station.CameraStatus) bool {
 			return len(cameras) > 0 && cameras[0].ID == orderedCamera && cameras[0].Incident
 		})
