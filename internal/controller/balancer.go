@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"reflect"
 	"time"
 
 	"example.com/tidegate/internal/directory"
@@ -33,7 +34,14 @@ type balancer struct {
 	rounds  int               // of questions since this node began to lead
 	answers map[uint32]census // to the last round
 	heard   map[uint32]int    // the last round that each node answered
-	waiting bool              // for a change to be decided
+	rested  rest
+	waiting bool // for a change to be decided
+}
+
+// rest is a state of things in which there was nothing to do. Finding that takes milliseconds in a large fleet.
+type rest struct {
+	revision uint64
+	census   directory.Census
 }
 
 func (b *balancer) advance(now time.Duration) {
@@ -51,17 +59,28 @@ func (b *balancer) advance(now time.Duration) {
 		b.answers, b.heard = map[uint32]census{}, map[uint32]int{}
 	}
 	if b.rounds >= censusesForDown && !b.waiting {
-		if change := state.Balance(b.census(state)); change != nil {
-			b.waiting = true
-			b.core.log.Info("moving stations", "stations", len(change.Stations), "directory", change.Cluster != nil)
-			r.submit(now, *change, censusEvery, func(directory.Outcome) { b.waiting = false })
-		}
+		b.step(now, state)
 	}
 	b.rounds++
 	clear(b.answers)
 	for _, node := range state.Cluster.Nodes {
 		r.send(node.ID, message{Count: true})
 	}
+}
+
+func (b *balancer) step(now time.Duration, state *directory.State) {
+	present := rest{state.Revision, b.census(state)}
+	if reflect.DeepEqual(present, b.rested) {
+		return
+	}
+	change := state.Balance(present.census)
+	if change == nil {
+		b.rested = present
+		return
+	}
+	b.waiting = true
+	b.core.log.Info("moving stations", "stations", len(change.Stations), "directory", change.Cluster != nil)
+	b.core.registry.submit(now, *change, censusEvery, func(directory.Outcome) { b.waiting = false })
 }
 
 func (b *balancer) hear(node uint32, answer census) {

@@ -45,6 +45,7 @@ type balancer struct {
 	*State
 	census Census
 	load   loads // with the moves chosen so far
+	pools  pools // without the nodes that are down
 	moving int
 }
 
@@ -54,7 +55,10 @@ type balancer struct {
 // A step changes one node of a station, or its preferred leader. Cameras and meters report only to the nodes that
 // their station lists, so no step takes away a node that leads, unless it is the only one.
 func (s *State) Balance(census Census) *Change {
-	b := balancer{State: s, census: census, load: s.loads()}
+	b := balancer{State: s, census: census, load: s.loads(), pools: s.pools()}
+	for site, nodes := range b.pools {
+		b.pools[site] = slices.DeleteFunc(nodes, func(n Node) bool { return !census.Alive[n.ID] })
+	}
 	stations := largestFirst(s.Live())
 	for _, station := range stations {
 		if report, led := census.Groups[station.ID]; led && !report.arrived(station.Nodes) {
@@ -105,12 +109,6 @@ func (b *balancer) leaver(nodes []uint32) (leaver uint32) {
 	return leaver
 }
 
-// addition is the live node that best joins the others of a station, or 0.
-func (b *balancer) addition(station *Station, others []uint32) uint32 {
-	pool := slices.DeleteFunc(b.pool(station), func(n Node) bool { return !b.census.Alive[n.ID] || station.Hosted(n.ID) })
-	return b.bestAddition(others, pool, b.load)
-}
-
 // mend finds a node for a station that has one that is draining, or is short of one.
 func (b *balancer) mend(station *Station) []uint32 {
 	from, report := b.leaver(station.Nodes), b.census.Groups[station.ID]
@@ -122,7 +120,7 @@ func (b *balancer) mend(station *Station) []uint32 {
 		return nil
 	}
 	staying := without(station.Nodes, from)
-	to := b.addition(station, staying)
+	to := b.bestAddition(staying, b.pools.of(station), b.load)
 	if to == 0 {
 		return nil
 	}
@@ -143,19 +141,20 @@ func (b *balancer) spreadReplicas(station *Station) []uint32 {
 	if b.moving >= maxMoving || !report.settled(station.Nodes) {
 		return nil
 	}
-	movable := slices.Clone(station.Nodes)
+	pool, movable := b.pools.of(station), slices.Clone(station.Nodes)
 	if len(movable) > 1 {
 		movable = without(movable[1:], report.Leader)
 	}
 	slices.SortStableFunc(movable, func(x, y uint32) int { return cmp.Compare(b.load.hosts[y], b.load.hosts[x]) })
 	for _, from := range movable {
 		staying := without(station.Nodes, from)
-		to := b.addition(station, staying)
+		to := b.bestAddition(staying, pool, b.load) // perhaps the same node
 		source, _ := b.Node(from)
-		if target, ok := b.Node(to); !ok || Fold(target.Site) != Fold(source.Site) {
+		target, ok := b.Node(to)
+		if !ok || (target.Site == "") != (source.Site == "") {
 			continue
 		}
-		crowding := b.inZoneOf(to, staying) - b.inZoneOf(from, staying)
+		crowding := b.inZoneOf(target, staying) - b.inZoneOf(source, staying)
 		if crowding < 0 || crowding == 0 && worthMoving(station.weight(), b.load.hosts[from], b.load.hosts[to]) {
 			b.moving++
 			return append(staying, to)

@@ -14,7 +14,7 @@ import (
 // fleet is a directory whose groups follow their placements at once.
 type fleet struct {
 	*directory.State
-	t    *testing.T
+	t    testing.TB
 	dead map[uint32]bool
 	// moves counts the replicas that were made.
 	moves int
@@ -25,7 +25,7 @@ func testNode(number, zones int) directory.Node {
 		Control: netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, 0, byte(number)}), 7400)}
 }
 
-func newFleet(t *testing.T, nodes, zones, stations int) *fleet {
+func newFleet(t testing.TB, nodes, zones, stations int) *fleet {
 	var all []directory.Node
 	for i := range nodes {
 		all = append(all, testNode(i+1, zones))
@@ -189,5 +189,15 @@ func TestStationMadeWhileANodeIsDownGainsItLater(t *testing.T) {
 	f.dead[2] = false
 	if f.settle(); len(f.Station(1).Nodes) != 3 {
 		t.Fatalf("it is on %v", f.Station(1).Nodes)
+	}
+}
+
+// BenchmarkBalance times a round with nothing to do, which the directory's leader runs on its event loop.
+func BenchmarkBalance(b *testing.B) {
+	f := newFleet(b, 12, 3, 1012)
+	f.settle()
+	census := f.census()
+	for b.Loop() {
+		f.Balance(census)
 	}
 }

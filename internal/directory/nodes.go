@@ -38,7 +38,7 @@ func (s *State) bestMember(others []uint32, candidates []Node) uint32 {
 		return 1 + count
 	}
 	return slices.MinFunc(candidates, func(a, b Node) int {
-		return cmp.Or(cmp.Compare(crowding(a), crowding(b)), cmp.Compare(s.inZoneOf(a.ID, others), s.inZoneOf(b.ID, others)))
+		return cmp.Or(cmp.Compare(crowding(a), crowding(b)), cmp.Compare(s.inZoneOf(a, others), s.inZoneOf(b, others)))
 	}).ID
 }
 
@@ -83,9 +83,10 @@ func (s *State) DrainNode(id uint32, draining bool) (*Change, error) {
 
 // checkRoom looks for a group that would be short of nodes once the draining ones have gone.
 func (s *State) checkRoom() error {
+	pools := s.pools()
 	for _, station := range s.Live() {
 		room := len(slices.DeleteFunc(slices.Clone(station.Nodes), s.draining))
-		for _, node := range s.pool(station) {
+		for _, node := range pools.of(station) {
 			if !station.Hosted(node.ID) {
 				room++
 			}

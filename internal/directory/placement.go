@@ -50,12 +50,12 @@ func largestFirst(stations []*Station) []*Station {
 // Place chooses nodes for those of the stations that have none: the station's own if it has nodes on site, and
 // otherwise the least loaded, in separate zones as far as possible. The one that leads the fewest cameras comes first.
 func (s *State) Place(stations []*Station) error {
-	load := s.loads()
+	load, pools := s.loads(), s.pools()
 	for _, station := range largestFirst(stations) {
 		if station.Removed || len(station.Nodes) > 0 {
 			continue
 		}
-		pool := s.pool(station)
+		pool := pools.of(station)
 		for len(station.Nodes) < min(s.Cluster.Replicas, len(pool)) {
 			station.Nodes = append(station.Nodes, s.bestAddition(station.Nodes, pool, load))
 		}
@@ -79,30 +79,34 @@ func (s *State) Avoiding(nodes ...uint32) *State {
 	return &next
 }
 
-// pool lists the nodes that a station may be given.
-func (s *State) pool(station *Station) []Node {
-	nodes := s.nodesAt(station.Name)
-	if len(nodes) == 0 {
-		nodes = s.nodesAt("")
-	}
-	return slices.DeleteFunc(nodes, func(n Node) bool { return n.Draining })
-}
+// pools lists the nodes in service by the folded name of their site, which is empty for central ones.
+type pools map[string][]Node
 
-func (s *State) nodesAt(site string) []Node {
-	var nodes []Node
+func (s *State) pools() pools {
+	p := pools{}
 	for _, node := range s.Cluster.Nodes {
-		if Fold(node.Site) == Fold(site) {
+		site := Fold(node.Site)
+		nodes := p[site]
+		if !node.Draining {
 			nodes = append(nodes, node)
 		}
+		p[site] = nodes
 	}
-	return nodes
+	return p
+}
+
+// of lists the nodes that a station may be given.
+func (p pools) of(station *Station) []Node {
+	if own, onSite := p[Fold(station.Name)]; onSite {
+		return own
+	}
+	return p[""]
 }
 
 // inZoneOf counts those of the nodes that share a zone with the given one.
-func (s *State) inZoneOf(id uint32, nodes []uint32) (count int) {
-	node, _ := s.Node(id)
-	for _, otherID := range nodes {
-		if other, _ := s.Node(otherID); otherID != id && other.Zone == node.Zone {
+func (s *State) inZoneOf(node Node, nodes []uint32) (count int) {
+	for _, other := range nodes {
+		if neighbour, _ := s.Node(other); other != node.ID && neighbour.Zone == node.Zone {
 			count++
 		}
 	}
@@ -116,7 +120,7 @@ func (s *State) bestAddition(others []uint32, pool []Node, load loads) (best uin
 		if slices.Contains(others, node.ID) {
 			continue
 		}
-		crowd := s.inZoneOf(node.ID, others)
+		crowd := s.inZoneOf(node, others)
 		if best == 0 || cmp.Or(cmp.Compare(crowd, bestCrowd), cmp.Compare(load.cost(node.ID, others), load.cost(best, others))) < 0 {
 			best, bestCrowd = node.ID, crowd
 		}
