@@ -109,6 +109,7 @@ func (g *group) peerChanged(p *peer) {
 	case g.leader == 0 && !p.alive && nodeOf(g.log.vote) == p.id:
 		g.election.ballotEnd = 0 // the candidate has died
 		g.lineUp()
+		g.campaignIfDue()
 	case g.leader == 0 && p.alive && slices.Contains(g.associates(), p.id):
 		g.ask(p.id)
 	}

@@ -298,3 +298,19 @@ func TestQuickVoterEndsABallotThatWaitsOnASlowDisk(t *testing.T) {
 	c.run(200 * time.Millisecond)
 	c.requireServed()
 }
+
+func TestSecondFailureDuringAnElectionCostsOneMoreSilence(t *testing.T) {
+	const sync = 20 * time.Millisecond
+	for after := time.Duration(0); after < 260*time.Millisecond; after += 10 * time.Millisecond {
+		c := running(t, 5, 1)
+		for _, n := range c.nodes {
+			n.syncDelay = sync
+		}
+		c.node(1).paused = true
+		c.run(after)
+		c.node(3).paused = true // first in line for group 1
+		if c.run(silence + 2*tick + turn + 2*sync); c.node(2).leads()+c.node(4).leads()+c.node(5).leads() != 1 {
+			t.Fatalf("after %v: no leader", after)
+		}
+	}
+}

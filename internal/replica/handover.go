@@ -128,8 +128,8 @@ func (g *group) considerHandOver() {
 	case h.clock-h.fitAt > unfitFor:
 		g.seekHeir(cold, 0)
 	case preferred == 0 || preferred == self:
-	case h.sinceBusy > 0 && h.Alive(preferred) && h.clock-max(h.peer(preferred).upAt, g.lead.since) >= steadyFor:
-		h.sinceBusy = 0 // one a tick, since a new leader's first epoch is its dearest
+	case h.ticksSinceReturn > 0 && h.Alive(preferred) && h.clock-max(h.peer(preferred).upAt, g.lead.since) >= steadyFor:
+		h.ticksSinceReturn = 0 // one a tick, since a new leader's first epoch is its dearest
 		g.seekHeir(ready, preferred)
 	}
 }

@@ -41,7 +41,7 @@ type Host struct {
 
 	retiring, draining bool
 	fitAt              time.Duration // when this node was last able to lead
-	sinceBusy          int           // ticks since a lead was last returned to its preferred node
+	ticksSinceReturn   int           // since a lead was last offered back to its preferred node
 }
 
 // New makes a Host with no replica. Call Start next.
@@ -169,7 +169,7 @@ func (h *Host) tick() {
 	if h.header().able() {
 		h.fitAt = h.clock
 	}
-	h.sinceBusy++
+	h.ticksSinceReturn++
 	h.tickPeers()
 	for _, g := range h.groups {
 		g.tick()
