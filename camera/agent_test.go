@@ -226,6 +226,16 @@ func TestReportsFollowTheStationWhenItMoves(t *testing.T) {
 	}
 }
 
+func TestAStarvedCameraReportsTwiceBeforeItsTopRungEnds(t *testing.T) {
+	b := newBench(t, netip.AddrPort{})
+	b.feed(testNodes[0], time.Second)
+	b.reports = nil
+	b.run(200 * ms) // the last grant came 100 ms before
+	if starved := slices.DeleteFunc(b.reports, func(r sentReport) bool { return !r.Starved }); len(starved) != 2*len(testNodes) {
+		t.Errorf("it sent %+v", starved)
+	}
+}
+
 func TestRelayIsUsedOnlyWhileItWorks(t *testing.T) {
 	b := newBench(t, testRelay)
 	both := append(slices.Clone(testNodes), testRelay)

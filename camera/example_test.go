@@ -3,7 +3,6 @@ package camera_test
 import (
 	"context"
 	"fmt"
-	"log"
 	"net"
 	"net/netip"
 	"time"
@@ -15,14 +14,14 @@ import (
 func Example() {
 	standIn, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1)}) // for a controller and a detector
 	if err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	defer standIn.Close()
 	nobody := netip.MustParseAddrPort(standIn.LocalAddr().String())
 
 	var key camera.Key // from the camera's settings file
 	if err := key.UnmarshalText([]byte("1-1-000102030405060708090a0b0c0d0e0f")); err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	client, err := camera.Dial(camera.Config{
 		Key:         key,
@@ -31,7 +30,7 @@ func Example() {
 		Codec:       camera.H264,
 	})
 	if err != nil {
-		log.Fatal(err)
+		panic(err)
 	}
 	defer client.Close()
 

@@ -85,6 +85,9 @@ func (a *Agent) reportAt() time.Duration {
 	if r.last >= r.starvedAt {
 		at = min(r.due, r.last+starvedGap)
 	}
+	if again := r.starvedAt + shortestGap; r.starvedAt <= r.last && r.last < again && a.terms.grant.Boot != 0 {
+		at = min(at, again) // the first report may be lost, and there is time for one more before the top rungs end
+	}
 	if a.incident.pending {
 		at = min(at, r.last+repeatRequestEvery)
 	}
