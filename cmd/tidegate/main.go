@@ -21,8 +21,8 @@ const exitFailure = 2
 var commands []kong.Option
 
 // register adds a command: a kong struct whose Run method may take a context.Context, which ends on a signal.
-func register(name, group, help string, command any, tags ...string) {
-	commands = append(commands, kong.DynamicCommand(name, help, group, command, tags...))
+func register(name, group, help string, command any) {
+	commands = append(commands, kong.DynamicCommand(name, help, group, command))
 }
 
 // exitError is an error with an exit code of its own.
