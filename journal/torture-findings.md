@@ -46,6 +46,6 @@ all where Raft's own argument stops: lost disks and recovery.
 
 ## What it does not reach
 
-Nodes are cut off whole, never from one peer only. A virtual node pauses between calls, or before a grant, but not in
+Messages between nodes are lost or prompt, never slow. A virtual node pauses between calls, or before a grant, but not in
 the middle of reading its clock; the event loop reads the clock after each input for that reason, and only runs on real
 processes test it. Restoring from a backup, the HTTP API and the real disk are tested elsewhere.

@@ -31,11 +31,12 @@ type Fleet struct {
 	// Elections counts the times that a node began to lead a station. A driver clears it when the run starts.
 	Elections int
 
-	plan   *Plan
-	driver Driver
-	log    *record.Writer
-	nodes  []nodeState
-	claims []Claim
+	plan    *Plan
+	driver  Driver
+	log     *record.Writer
+	nodes   []nodeState
+	severed map[[2]int]int // by sender and receiver
+	claims  []Claim
 }
 
 // nodeState counts the faults in force, so that the end of one does not end another.
@@ -45,6 +46,7 @@ type nodeState struct {
 	ready          bool
 	lostDisk       bool
 	fullDisk       int
+	severed        int // of its connections to single peers
 	peers, cameras cuts
 	meter          cuts
 	syncDelay      time.Duration
@@ -65,6 +67,8 @@ func (c *cuts) cut() controller.Cut { return controller.Cut{In: c.in > 0, Out: c
 
 func (n *nodeState) running() bool { return n.ready && n.pauses == 0 }
 
+func (n *nodeState) cutFromPeers() bool { return n.peers.out > 0 || n.severed > 0 }
+
 func (n *nodeState) faults() controller.Faults {
 	return controller.Faults{
 		Peers: n.peers.cut(), Cameras: n.cameras.cut(), Meter: n.meter.cut(),
@@ -75,7 +79,7 @@ func (n *nodeState) faults() controller.Faults {
 // NewFleet returns a fleet whose nodes are healthy, but not yet started.
 func NewFleet(p *Plan, driver Driver, log *record.Writer) *Fleet {
 	return &Fleet{
-		plan: p, driver: driver, log: log, nodes: make([]nodeState, len(p.Nodes)),
+		plan: p, driver: driver, log: log, severed: map[[2]int]int{}, nodes: make([]nodeState, len(p.Nodes)),
 		claims: make([]Claim, len(p.Stations)),
 	}
 }
@@ -113,7 +117,7 @@ func (f *Fleet) Leaders() Leaders {
 // Connected lists the nodes that are running and not cut off from their peers.
 func (f *Fleet) Connected() (nodes []int) {
 	for i := range f.nodes {
-		if f.nodes[i].running() && f.nodes[i].peers.out == 0 {
+		if f.nodes[i].running() && !f.nodes[i].cutFromPeers() {
 			nodes = append(nodes, i)
 		}
 	}
@@ -177,6 +181,21 @@ func (f *Fleet) Partition(node int, from scenario.Side, oneWay bool, cutFor time
 			state.meter.add(count, oneWay)
 		}
 	})
+}
+
+// Sever loses what one node sends to one other for a while, which the checker is told as both being cut from their
+// peers. Only the virtual driver honours it.
+func (f *Fleet) Sever(from, to int, cutFor time.Duration) {
+	f.during(to, cutFor, func(count int) { f.nodes[to].severed += count })
+	f.during(from, cutFor, func(count int) {
+		f.nodes[from].severed += count
+		f.severed[[2]int{from, to}] += count
+	})
+}
+
+// Severed says whether what one node sends to another should be lost.
+func (f *Fleet) Severed(from, to int) bool {
+	return f.nodes[from].severed > 0 && f.severed[[2]int{from, to}] > 0
 }
 
 // Kill ends a node's process. It starts again after downFor, unless that is 0 or another kill still lasts.
@@ -262,7 +281,7 @@ func (f *Fleet) State(node int) record.Node {
 	state := &f.nodes[node]
 	return record.Node{
 		At: f.driver.Now(), Name: f.plan.Nodes[node].Name, Running: state.running(),
-		CutFromPeers: state.peers.out > 0, CutFromCameras: state.cameras.out > 0,
+		CutFromPeers: state.cutFromPeers(), CutFromCameras: state.cameras.out > 0,
 		SyncDelay: state.syncDelay, DiskFull: state.fullDisk > 0,
 	}
 }

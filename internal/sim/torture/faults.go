@@ -36,6 +36,7 @@ var faultKinds = []faultKind{
 	{"pause", nodeEvent(scenario.Event{Do: scenario.Pause})},
 	{"pause_before_send", pauseBeforeSend},
 	{"cut_peers", partition(scenario.FromPeers)},
+	{"cut_pair", cutPair},
 	{"cut_cameras", partition(scenario.FromCameras)},
 	{"cut_all", partition(scenario.FromAll)},
 	{"clock", clock},
@@ -169,6 +170,29 @@ func partition(from scenario.Side) func(*Trial, *fault) bool {
 		}
 		return true
 	}
+}
+
+// cutPair parts a station's leader or a follower from one other replica, so that nodes disagree on who is alive.
+func cutPair(t *Trial, f *fault) bool {
+	station, lasts := t.dice.IntN(len(t.scenario.Stations)), f.lasts
+	pick, out, in := oneOf(t.dice, scenario.PickLeader, scenario.PickLeader, scenario.PickFollower), true, true
+	if t.dice.chance(0.4) {
+		out = t.dice.chance(0.5)
+		in = !out
+	}
+	f.detail = fmt.Sprintf("%s, its leader %t, out %t, in %t", t.scenario.Stations[station].Name, pick == scenario.PickLeader, out, in)
+	f.strike = func(g *game, struck func()) {
+		node := g.Pick(scenario.Node{Pick: pick, Station: station})[0]
+		other := slices.DeleteFunc(g.shuffledReplicas(station), func(n int) bool { return n == node })[0]
+		if out {
+			g.Fleet.Sever(node, other, lasts)
+		}
+		if in {
+			g.Fleet.Sever(other, node, lasts)
+		}
+		struck()
+	}
+	return true
 }
 
 // clock lasts for the rest of the trial, since drift within the bound needs no healing.

@@ -122,3 +122,17 @@ func TestCapacityFarBelowWhatIsLeasedGivesNoNonsenseGrant(t *testing.T) {
 	s.demandSaneGrants()
 	s.demandFilled(15 * second)
 }
+
+// The two disagree on whether the leader lives, which has kept other Raft systems electing for as long as it lasted.
+func TestALeaderThatOneFollowerCannotReachGoesOn(t *testing.T) {
+	for _, cuts := range [][][2]int{{{0, 1}}, {{1, 0}}, {{0, 1}, {1, 0}}} {
+		s := newStory(t, "15s", steadyLink, `{at: 9s, do: incident, station: s, cameras: 3, for: 2s}`)
+		for _, cut := range cuts {
+			s.At(5*second, func() { s.Fleet.Sever(cut[0], cut[1], 10*second) })
+		}
+		s.finish().demandAnswers(3, record.Granted)
+		if lapse := score.OrZero(s.summary.LapseMs.Max); lapse > 0 || s.Fleet.Elections > 1 {
+			t.Errorf("with %v cut, there were %d elections and a lapse of %g ms", cuts, s.Fleet.Elections, lapse)
+		}
+	}
+}

@@ -106,7 +106,7 @@ func (n *nodes) Start(index int, faults controller.Faults) {
 }
 
 func (n *nodes) send(from *life, fromID uint32, index int, message []byte) {
-	if index < 0 || index >= len(n.all) || n.all[index].life == nil {
+	if index < 0 || index >= len(n.all) || n.all[index].life == nil || n.world.Fleet.Severed(plan.Index(fromID), index) {
 		return
 	}
 	to := n.all[index].life
