@@ -19,7 +19,7 @@ const (
 	spareFiles = 24
 
 	// What all the processes of a run use for each camera, at the least.
-	camerasPerCore  = 6000
+	camerasPerCore  = 3000
 	memoryPerCamera = 60 << 10
 )
 
