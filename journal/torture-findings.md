@@ -31,8 +31,9 @@ all where Raft's own argument stops: lost disks and recovery.
 | 5 of 1,500 | **A station whose every disk was lost founded itself again,** 2 ms after starting, before any camera could report a newer grant. Sequence numbers began again. | Only a node that saw the group being created may found it (0619a5d). |
 | 3 of 3,000 | **A confirmed inventory change was lost.** With an old disk and a silent peer, the directory went on after a lease period, as a station does. But a station has cameras to say that the disk is old, and the directory has none. | The directory waits for every voter (ec42535). |
 | 37 of 1,000 | **A station stayed at its floors for good** after a drop below them, and a station that had moved lost its meter. Every promise held, so only the demand to leave the floors saw it. That demand was added after a story test failed. | ffa2206 |
+| 10 of 20,000 | The same, where the inventory had cameras that never send: their floors hid the room to probe. | 49272c0 |
 | 2 of 1,500 | A drain waited for a node that had not learnt its curves. | 8fa17b1, e567559 |
-| 2 of 4,200, then 19 of 3,000 under a stricter checker, then 5 of 1,500, then 2 of 5,000 | **`no_leader` from a connected majority,** in four rounds: an election of three syncs on a slow disk; a wiped or restarted replica that answered first; a disk that had only just healed; a leader that failed late in the request's wait. | One sync fewer (83b4a11), and refusals that name their real cause (0c9ed35, 8fa17b1). |
+| 2 of 4,200, then 19 of 3,000 under a stricter checker, then 5 of 1,500, then 2 of 5,000, then 4 of 20,000 | **`no_leader` from a connected majority,** in five rounds: an election of three syncs on a slow disk; a wiped or restarted replica that answered first; a disk that had only just healed; a leader that failed late in the request's wait; a ballot that still waited for a slow disk after a fast node had returned. | One sync fewer (83b4a11), and refusals that name their real cause (0c9ed35, 8fa17b1), and ballots timed by the disks that are there (42ddc4c). |
 | the flood test | A replayed brake made the pacer work out its schedule again, which moved packets by 1 ns. | The agent ignores it. A flooded run now equals a calm one, record for record. |
 
 ## Mistakes in torture itself
@@ -43,6 +44,13 @@ all where Raft's own argument stops: lost disks and recovery.
 - It combined an old disk with a wiped majority, in 3 of 3,000 seeds. The old copy brought a wiped voter back, two
   doubtful disks of three elected a leader, and a sequence number was used twice. That is outside the promises, so those
   faults no longer share a seed. It does show that the exclusion is real.
+- Once in some 45,000 seeds it drew the other excluded case: an old disk, a silent peer and a reboot of every camera.
+  Cameras applied an older number. Such a reboot now leaves out two cameras.
+- It demanded that an operator's incident always survive. In 3 of 20,000 seeds one did not: a station with an old disk
+  went on without a silent peer, and no camera remembered the entry. Cameras are the only witnesses, so nothing can see
+  that. It is now a stated limit, excused only where the station's term shows that it went on so.
+- The checker raised a false alarm in 2 of 10,000. A recovery from an older log turns the ledger clock back, and the
+  checker had forgotten the estimates of that time.
 
 ## What it does not reach
 

@@ -2,7 +2,9 @@ package torture
 
 import (
 	"fmt"
+	"math"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/tidegate/internal/sim/plan"
@@ -31,6 +33,27 @@ func oldDisk(t *Trial, before time.Duration) damage {
 	return damage{fmt.Sprintf("as it was at %.6f s", copied.Seconds()), func(g *game, node int) {
 		*g.Disk(node) = *g.disks[copied][node].Clone()
 	}}
+}
+
+// spareWitnesses keeps a trial within the promises, which exclude an old disk, a silent peer and a reboot of every
+// camera all at once. With an old disk, such a reboot leaves out two cameras.
+func (t *Trial) spareWitnesses() {
+	if len(t.diskCopies) == 0 {
+		return
+	}
+	for i := range t.scenario.Events {
+		if event := &t.scenario.Events[i]; event.Do == scenario.Reboot && event.Cameras == 0 {
+			event.Cameras = math.MaxInt
+			for _, station := range event.Stations {
+				event.Cameras = min(event.Cameras, max(t.scenario.Stations[station].Cameras()-2, 1))
+			}
+		}
+	}
+	for i := range t.faults {
+		if f := &t.faults[i]; f.kind == "reboot" && strings.HasSuffix(f.detail, everyCamera) {
+			f.detail += " but two or more"
+		}
+	}
 }
 
 func (g *game) copyDisks(at time.Duration) {

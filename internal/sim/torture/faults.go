@@ -211,11 +211,13 @@ func clock(t *Trial, f *fault) bool {
 	return true
 }
 
+const everyCamera = "every camera"
+
 func cameraEvent(do scenario.Action) func(*Trial, *fault) bool {
 	return func(t *Trial, f *fault) bool {
 		cameras := t.dice.IntN(3)
 		stationEvent(scenario.Event{Do: do, Cameras: cameras})(t, f)
-		f.detail += ", " + []string{"every camera", "one camera", "two cameras"}[cameras]
+		f.detail += ", " + []string{everyCamera, "one camera", "two cameras"}[cameras]
 		return true
 	}
 }

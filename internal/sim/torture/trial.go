@@ -47,6 +47,7 @@ func Draw(seed uint64) *Trial {
 	t := newTrial(seed)
 	t.drawHardware()
 	t.drawFaults()
+	t.spareWitnesses()
 	t.add(scenario.Event{At: lastKillAt, Do: scenario.Kill, Disk: scenario.DiskKeep, Node: scenario.Node{Pick: scenario.PickLeader}})
 	t.add(scenario.Event{At: lastIncidentAt, Do: scenario.Incident, For: time.Second, Stations: t.allStations(), Cameras: 1})
 	slices.SortStableFunc(t.scenario.Events, func(a, b scenario.Event) int { return cmp.Compare(a.At, b.At) })
