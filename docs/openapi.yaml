@@ -208,6 +208,9 @@ components:
           description: The weighted accuracy that one more Mbit/s of the link would buy.
           format: double
           type: number
+        stale:
+          description: The replica that answered knows no leader. If it is only cut off, the cameras may have newer grants.
+          type: boolean
         station:
           type: string
       required:
@@ -215,6 +218,7 @@ components:
         - price
         - curve_mbps
         - cameras
+        - stale
       type: object
     Device:
       additionalProperties: false
@@ -357,11 +361,15 @@ components:
         reason:
           description: What limits it, in words.
           type: string
+        stale:
+          description: As for /v1/cameras.
+          type: boolean
         station:
           type: string
       required:
         - station
         - camera
+        - stale
         - reason
         - price
         - gain
@@ -489,6 +497,9 @@ components:
         station:
           minLength: 1
           type: string
+        ticket:
+          description: From /v1/whoami on the same node, just before. The 500 ms then count from there, so a request that is held up on its way can never act after its caller gave up.
+          type: string
       required:
         - station
       type: object
@@ -511,6 +522,9 @@ components:
           type: string
         station:
           minLength: 1
+          type: string
+        ticket:
+          description: From /v1/whoami on the same node, just before. The 500 ms then count from there, so a request that is held up on its way can never act after its caller gave up.
           type: string
       required:
         - station
@@ -779,6 +793,30 @@ components:
             - "null"
       required:
         - taken
+      type: object
+    Session:
+      additionalProperties: false
+      properties:
+        isolated:
+          description: None of the node's groups has a leader that it knows, so another node may answer better.
+          type: boolean
+        name:
+          description: Who acts, in the audit trail.
+          type: string
+        role:
+          enum:
+            - read
+            - operate
+            - detect
+          type: string
+        ticket:
+          description: For an incident request that follows at once.
+          type: string
+      required:
+        - isolated
+        - ticket
+        - name
+        - role
       type: object
     Snapshot:
       additionalProperties: false
@@ -1706,7 +1744,7 @@ paths:
           content:
             application/json:
               schema:
-                $ref: "#/components/schemas/Token"
+                $ref: "#/components/schemas/Session"
           description: OK
         default:
           content:

@@ -57,5 +57,7 @@ in a test.
 
 A restored cluster meets cameras that remember sequence numbers and placements from after the backup. Nothing in the
 backup can bound those, so its generation and revision are the time in seconds. This is the one use of a wall clock:
-if it is far behind, cameras' reports show it, and the stations wait for `recover`. Restored nodes get new ids, so an
+if it is far behind, cameras' reports show it, and the stations wait for `recover`. Keys need the same leap, which we
+missed at first: after a restore, `key issue` made again the very key that had been issued, and stolen, since the backup.
+Restored nodes get new ids, so an
 old machine that comes back fails the TLS handshake instead of joining.

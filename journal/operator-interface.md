@@ -10,6 +10,13 @@ command does the same one level up, and uses whichever node first answers a prob
 For 250 cameras, with the command's own start: 42 ms when healthy, 164 ms with the leader stopped just before, and all
 refused after 480 ms with no majority (one run, `go test -tags e2e ./deploy -run Hangs -v`).
 
+That left a hole, which an independent try under partitions found. TCP keeps a request that its caller has given up
+on, and delivers it when the network heals, before the server notices that the connection has closed. A refused order
+then overrode a later, confirmed one: an old `end` could stop today's incident. Cancelling cannot fix that, and the
+machines share no clock. So the caller first reads the other machine's monotonic clock, and states its deadline on that.
+It costs a round trip at each hop. The same try showed that the first node to answer may be the one that is cut off, so
+a node now says so, and the command prefers another.
+
 ## An OpenAPI file that cannot drift
 
 We could write the file and generate code, write both and compare them in a test, or generate the file from the code.

@@ -48,7 +48,7 @@ func (c *clientFlags) call(ctx context.Context, method, path string, in, out any
 	case !ok:
 	case failure.Status == http.StatusUnauthorized || failure.Status == http.StatusForbidden:
 		return exitError{err, exitDenied}
-	case failure.Status == 0 || failure.Status >= http.StatusInternalServerError:
+	case failure.Status == 0 || failure.Status == http.StatusRequestTimeout || failure.Status >= http.StatusInternalServerError:
 		return exitError{err, exitUnavailable}
 	}
 	return err

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"net/url"
@@ -29,5 +30,8 @@ func (c *explainCommand) Run(ctx context.Context) error {
 	if err := c.call(ctx, http.MethodGet, "/v1/explain?"+query.Encode(), nil, &explanation); err != nil {
 		return err
 	}
-	return c.print(explanation, func(w io.Writer) { console.Explanation(w, explanation) })
+	if err := c.print(explanation, func(w io.Writer) { console.Explanation(w, explanation) }); err != nil || !explanation.Stale {
+		return err
+	}
+	return exitError{errors.New("the answer may be out of date"), exitTrouble}
 }

@@ -34,14 +34,14 @@ type incidentFlags struct {
 	clientFlags
 }
 
-func (f *incidentFlags) target() api.IncidentTarget {
-	return api.IncidentTarget{Station: f.Station, Cameras: f.Cameras, Group: f.Group, All: f.All, Note: f.Note}
-}
-
-func (f *incidentFlags) ask(ctx context.Context, path string, request any) error {
-	if err := f.call(ctx, http.MethodGet, "/v1/whoami", nil, io.Discard); err != nil { // connects, outside the deadline
+func (f *incidentFlags) ask(ctx context.Context, path string, lasts time.Duration) error {
+	var session api.Session
+	if err := f.call(ctx, http.MethodGet, "/v1/whoami", nil, &session); err != nil {
 		return err
 	}
+	request := api.IncidentRequest{ForS: lasts.Seconds(), IncidentTarget: api.IncidentTarget{
+		Station: f.Station, Cameras: f.Cameras, Group: f.Group, All: f.All, Note: f.Note, Ticket: session.Ticket,
+	}}
 	ctx, cancel := context.WithTimeout(ctx, incidentDeadline)
 	defer cancel()
 	var answers api.IncidentAnswers
@@ -65,11 +65,11 @@ func (c *raiseCommand) Run(ctx context.Context) error {
 	if c.For < time.Second || c.For > station.LongestIncident {
 		return fmt.Errorf("--for must be from 1s to %s", station.LongestIncident)
 	}
-	return c.ask(ctx, "/v1/incidents", api.IncidentRequest{IncidentTarget: c.target(), ForS: c.For.Seconds()})
+	return c.ask(ctx, "/v1/incidents", c.For)
 }
 
 type endCommand struct{ incidentFlags }
 
 func (c *endCommand) Run(ctx context.Context) error {
-	return c.ask(ctx, "/v1/incidents/end", c.target())
+	return c.ask(ctx, "/v1/incidents/end", 0)
 }

@@ -28,5 +28,5 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	if err := c.print(status, func(w io.Writer) { console.Status(w, status) }); err != nil || status.Healthy {
 		return err
 	}
-	return exitError{errors.New("there are alarms; docs/runbook.md says what to do about each"), exitTrouble}
+	return exitError{errors.New("there are alarms; docs/monitoring.md says what to do about each"), exitTrouble}
 }

@@ -216,3 +216,23 @@ func TestAWipedNodeRejoins(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestARequestThatWasHeldUpChangesNothing(t *testing.T) {
+	c := start(t, 0)
+	c.load()
+	late := api.IncidentTarget{Station: "harbour", All: true, Ticket: call[api.Session](c.via(1), "GET /v1/whoami", nil).Ticket}
+	await(c.via(0), "POST /v1/incidents", api.IncidentTarget{Station: "harbour", All: true}, func(a api.IncidentAnswers) bool { return a.Done == 3 })
+	time.Sleep(500 * time.Millisecond)
+	c.via(1).refused("POST /v1/incidents/end", late, http.StatusRequestTimeout, "ticket")
+	c.via(2).refused("POST /v1/incidents/end", late, http.StatusUnprocessableEntity, "ticket")
+	await(c.via(0), "GET /v1/status?station=harbour", nil, func(s api.Status) bool { return s.Stations[0].Incidents == 3 })
+}
+
+func TestANodeThatIsCutOffSaysSo(t *testing.T) {
+	c := start(t, 0)
+	for i := range 2 {
+		c.stops[i]()
+	}
+	await(c.via(2), "GET /v1/whoami", nil, func(s api.Session) bool { return s.Isolated })
+	await(c.via(2), "GET /v1/cameras?station=harbour", nil, func(c api.Cameras) bool { return c.Stale })
+}

@@ -35,6 +35,7 @@ func (s *Server) mountAudit() {
 					records = append(records, record)
 				}
 			}
+			slices.SortStableFunc(records, func(a, b directory.Record) int { return a.Time.Compare(b.Time) }) // some were held up
 			return records[max(0, len(records)-in.Limit):], nil
 		})
 }

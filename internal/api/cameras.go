@@ -46,12 +46,14 @@ type Cameras struct {
 	Price     float64   `json:"price" doc:"The weighted accuracy that one more Mbit/s of the link would buy."`
 	CurveMbps []float64 `json:"curve_mbps"`
 	Cameras   []Camera  `json:"cameras"`
+	Stale     bool      `json:"stale" doc:"The replica that answered knows no leader. If it is only cut off, the cameras may have newer grants."`
 }
 
 // Explanation says why one camera has its rate.
 type Explanation struct {
 	Station   string    `json:"station"`
 	Camera    Camera    `json:"camera"`
+	Stale     bool      `json:"stale" doc:"As for /v1/cameras."`
 	Reason    string    `json:"reason" doc:"What limits it, in words."`
 	Price     float64   `json:"price" doc:"The weighted accuracy that one more Mbit/s of the link would buy."`
 	Gain      float64   `json:"gain" doc:"The most weighted accuracy for each Mbit/s that a higher rate would bring this camera."`
@@ -110,7 +112,8 @@ func (s *Server) describeCameras(ctx context.Context, query cameraQuery) (Camera
 			return nil
 		}
 		now = core.Local(now)
-		found := &Cameras{Station: entry.Name, Price: replica.Status(now).Price, CurveMbps: mbps(curve.Rates[:]), Cameras: []Camera{}}
+		status := replica.Status(now)
+		found := &Cameras{Station: entry.Name, Stale: !status.LeaderKnown, Price: status.Price, CurveMbps: mbps(curve.Rates[:]), Cameras: []Camera{}}
 		replica.VisitCameras(now, func(c *station.CameraStatus) {
 			if query.Camera == 0 || query.Camera == c.ID {
 				learnt, _ := replica.Curve(c.ID)
@@ -121,6 +124,9 @@ func (s *Server) describeCameras(ctx context.Context, query cameraQuery) (Camera
 	})
 	if found == nil {
 		return Cameras{}, errors.Join(err, errNoReplica)
+	}
+	if found.Stale {
+		time.Sleep(followerDelay) // for a follower that knows better
 	}
 	return *found, nil
 }
@@ -171,7 +177,7 @@ func explain(found Cameras) (Explanation, error) {
 		return Explanation{}, fmt.Errorf("station %s has yet to admit the camera: it needs a leader, and room for the camera's floor", found.Station)
 	}
 	c := found.Cameras[0]
-	e := Explanation{Station: found.Station, Camera: c, Reason: Reasons[c.Why], Price: found.Price, CurveMbps: found.CurveMbps}
+	e := Explanation{Station: found.Station, Stale: found.Stale, Camera: c, Reason: Reasons[c.Why], Price: found.Price, CurveMbps: found.CurveMbps}
 	const step = 0.05 // Mbit/s; over less, the curve's rounding would show as slope
 	for i, rate := range found.CurveMbps {
 		if rate > c.RateMbps+step {

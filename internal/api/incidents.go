@@ -10,10 +10,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
-	"example.com/tidegate/internal/controller"
 	"example.com/tidegate/internal/directory"
-	"example.com/tidegate/internal/node"
-	"example.com/tidegate/internal/station"
 )
 
 const (
@@ -21,8 +18,6 @@ const (
 	DefaultIncident = 15 * time.Minute
 	// incidentPatience leaves time for a refusal to reach the caller within the promised 500 ms.
 	incidentPatience = 430 * time.Millisecond
-	// orderRetry is how often a replica looks whether it has become the leader.
-	orderRetry = 10 * time.Millisecond
 )
 
 // IncidentTarget names cameras of one station: by name, by group, or all.
@@ -32,6 +27,7 @@ type IncidentTarget struct {
 	Group   string   `json:"group,omitempty"`
 	All     bool     `json:"all,omitempty"`
 	Note    string   `json:"note,omitempty" maxLength:"200" doc:"For the audit trail."`
+	Ticket  string   `json:"ticket,omitempty" doc:"From /v1/whoami on the same node, just before. The 500 ms then count from there, so a request that is held up on its way can never act after its caller gave up."`
 }
 
 // IncidentRequest raises an incident, or prolongs one.
@@ -57,14 +53,8 @@ type IncidentAnswer struct {
 	HeadingMbps float64 `json:"heading_mbps,omitempty" doc:"What it gets as other cameras' leases expire."`
 }
 
-type order struct {
-	Station uint32
-	Cameras []uint32
-	Lasts   time.Duration
-}
-
 func (s *Server) mountIncidents() {
-	remote := NewRemote(s, "incident", s.order)
+	remote := newOrderer(s)
 	Handle(s, Route{Method: http.MethodPost, Path: "/v1/incidents", ID: "raise-incident", Role: directory.Operate,
 		Summary: "Give cameras tenfold weight for a time; answers for each within 500 ms"},
 		func(ctx context.Context, in *Body[IncidentRequest]) (IncidentAnswers, error) {
@@ -77,8 +67,12 @@ func (s *Server) mountIncidents() {
 		})
 }
 
-func (s *Server) incident(ctx context.Context, remote Remote[order, []station.Answer], target IncidentTarget, lasts time.Duration) (IncidentAnswers, error) {
-	ctx, cancel := context.WithTimeout(ctx, incidentPatience)
+func (s *Server) incident(ctx context.Context, remote orderer, target IncidentTarget, lasts time.Duration) (IncidentAnswers, error) {
+	left, err := s.timeLeft(target.Ticket)
+	if err != nil {
+		return IncidentAnswers{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, left)
 	defer cancel()
 	if len(target.Cameras) == 0 && target.Group == "" && !target.All {
 		return IncidentAnswers{}, huma.Error422UnprocessableEntity("name some cameras or a group, or ask for all")
@@ -95,7 +89,7 @@ func (s *Server) incident(ctx context.Context, remote Remote[order, []station.An
 	for _, camera := range found.Cameras {
 		wanted.Cameras = append(wanted.Cameras, camera.ID)
 	}
-	answers, err := remote.Any(ctx, entry.Nodes, incidentPatience, wanted)
+	answers, err := remote.give(ctx, entry.Nodes, wanted)
 	result := IncidentAnswers{Station: entry.Name, ForS: lasts.Seconds(), Cameras: []IncidentAnswer{}}
 	for i, camera := range found.Cameras {
 		answer := IncidentAnswer{Camera: camera.Name}
@@ -124,30 +118,6 @@ func (a *IncidentAnswers) add(answer IncidentAnswer) {
 	} else {
 		a.Refused++
 	}
-}
-
-// order waits until this node leads the station, or the caller gives up, so that no time goes on finding the leader.
-func (s *Server) order(ctx context.Context, wanted order) ([]station.Answer, error) {
-	type outcome struct {
-		answers   []station.Answer
-		committed bool
-	}
-	ctx, cancel := context.WithTimeout(ctx, incidentPatience)
-	defer cancel()
-	for ; ctx.Err() == nil; time.Sleep(orderRetry) {
-		result, _ := node.Await(ctx, s.Node, func(now time.Duration, core *controller.Core, done func(outcome)) {
-			if !core.Leads(wanted.Station) {
-				done(outcome{})
-				return
-			}
-			core.Station(wanted.Station).OrderIncident(core.Local(now), wanted.Cameras, wanted.Lasts,
-				func(answers []station.Answer, err error) { done(outcome{answers, err == nil}) })
-		})
-		if result.committed {
-			return result.answers, nil
-		}
-	}
-	return nil, station.ErrNotLeader
 }
 
 func (s *Server) auditIncident(ctx context.Context, target IncidentTarget, result IncidentAnswers, lasts time.Duration) {

@@ -22,12 +22,12 @@ func (s *Server) mountKeys() {
 	Handle(s, Route{Method: http.MethodPost, Path: "/v1/keys/issue", ID: "issue-key", Role: directory.Operate,
 		Summary: "Give a camera a new key, which voids its earlier ones"},
 		func(ctx context.Context, in *Body[CameraName]) (config.Device, error) {
-			return s.editKey(ctx, in.Body, "key.issue", func(c *inventory.Camera) { c.KeyGeneration, c.Revoked = c.KeyGeneration+1, false })
+			return s.editKey(ctx, in.Body, "key.issue", (*directory.State).Reissue)
 		})
 	Handle(s, Route{Method: http.MethodPost, Path: "/v1/keys/revoke", ID: "revoke-key", Role: directory.Operate,
 		Summary: "Void a camera's key; its floor stays reserved"},
 		func(ctx context.Context, in *Body[CameraName]) (CameraName, error) {
-			device, err := s.editKey(ctx, in.Body, "key.revoke", func(c *inventory.Camera) { c.Revoked = true })
+			device, err := s.editKey(ctx, in.Body, "key.revoke", func(_ *directory.State, c *inventory.Camera) { c.Revoked = true })
 			return CameraName{Station: device.Station, Camera: device.Camera}, err
 		})
 }
@@ -51,7 +51,7 @@ func (s *Server) listKeys(ctx context.Context, in *struct {
 	return config.Devices(s.Node.Secret, state, stations)
 }
 
-func (s *Server) editKey(ctx context.Context, name CameraName, action string, edit func(*inventory.Camera)) (device config.Device, err error) {
+func (s *Server) editKey(ctx context.Context, name CameraName, action string, edit func(*directory.State, *inventory.Camera)) (device config.Device, err error) {
 	err = s.Change(ctx, func(state *directory.State) (*directory.Change, error) {
 		found, err := selector{Station: name.Station, Cameras: []string{name.Camera}}.resolve(state)
 		if err != nil {
@@ -61,7 +61,7 @@ func (s *Server) editKey(ctx context.Context, name CameraName, action string, ed
 		if err != nil {
 			return nil, err
 		}
-		change, camera, err := state.EditCamera(station, camera.ID, edit)
+		change, camera, err := state.EditCamera(station, camera.ID, func(c *inventory.Camera) { edit(state, c) })
 		change.Audit = []directory.Record{s.Record(ctx, action, fmt.Sprintf("camera %s of %s", camera.Name, station.Name))}
 		device = config.CameraDevice(s.Node.Secret, state, station, camera)
 		return &change, err

@@ -104,13 +104,17 @@ func (r Remote[In, Out]) All(ctx context.Context, nodes []uint32, patience time.
 }
 
 // Any calls the function on the nodes at once, and returns the first answer, or the first fault found in the input.
-func (r Remote[In, Out]) Any(ctx context.Context, nodes []uint32, patience time.Duration, in In) (out Out, err error) {
+func (r Remote[In, Out]) Any(ctx context.Context, nodes []uint32, patience time.Duration, in In) (Out, error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	return firstAnswer(r.server, nodes, func(node uint32) (Out, error) { return r.On(ctx, node, in) })
+}
+
+func firstAnswer[Out any](s *Server, nodes []uint32, ask func(node uint32) (Out, error)) (out Out, err error) {
 	results := make(chan Result[Out], len(nodes))
 	for _, node := range nodes {
 		go func() {
-			value, err := r.On(ctx, node, in)
+			value, err := ask(node)
 			results <- Result[Out]{node, value, err}
 		}()
 	}
@@ -119,7 +123,7 @@ func (r Remote[In, Out]) Any(ctx context.Context, nodes []uint32, patience time.
 		if result.Err == nil || callersFault(result.Err) {
 			return result.Value, result.Err
 		}
-		node, _ := r.server.Node.Directory().Node(result.Node)
+		node, _ := s.Node.Directory().Node(result.Node)
 		err = errors.Join(err, fmt.Errorf("%s: %s", node.Name, result.Err.Error()))
 	}
 	return out, fmt.Errorf("no node could answer:\n%w", err)

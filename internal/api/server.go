@@ -55,7 +55,7 @@ func New(n *node.Node) *Server {
 	s.read = NewRemote(s, "directory", s.readMember)
 	s.find = NewRemote(s, "find", s.findHere)
 	for _, mount := range []func(){
-		s.mountHealth, s.mountStatus, s.mountCameras, s.mountIncidents, s.mountSamples, s.mountHistory,
+		s.mountHealth, s.mountSession, s.mountStatus, s.mountCameras, s.mountIncidents, s.mountSamples, s.mountHistory,
 		s.mountInventory, s.mountKeys, s.mountTokens, s.mountAudit, s.mountBackup, s.mountMetrics, s.mountReconcile,
 		s.mountNodes, s.mountRecover,
 	} {

@@ -22,7 +22,7 @@ type Status struct {
 	Stations  []StationStatus `json:"stations" doc:"Those with alarms come first."`
 }
 
-// Alarm is something that an operator should look at. docs/runbook.md says what to do about each code.
+// Alarm is something that an operator should look at. docs/monitoring.md says what to do about each code.
 type Alarm struct {
 	Code   string `json:"code"`
 	Detail string `json:"detail"`

@@ -25,8 +25,6 @@ type NewToken struct {
 }
 
 func (s *Server) mountTokens() {
-	Handle(s, Route{Method: http.MethodGet, Path: "/v1/whoami", ID: "whoami", Role: directory.AnyRole, Summary: "The caller's own token"},
-		func(ctx context.Context, _ *struct{}) (Token, error) { return caller(ctx), nil })
 	Handle(s, Route{Method: http.MethodGet, Path: "/v1/tokens", ID: "tokens", Role: directory.Operate, Summary: "All tokens"},
 		func(ctx context.Context, _ *struct{}) (tokens []Token, err error) {
 			state, err := s.Current(ctx)

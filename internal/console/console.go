@@ -78,6 +78,9 @@ func Status(w io.Writer, status api.Status) {
 // Explanation shows why a camera has its rate.
 func Explanation(w io.Writer, e api.Explanation) {
 	c := e.Camera
+	if e.Stale {
+		fmt.Fprintln(w, "This comes from a replica that knows no leader. If it is only cut off, the camera may have a newer grant.")
+	}
 	weight := fmt.Sprint(c.Weight)
 	if c.IncidentLeftS > 0 {
 		weight = fmt.Sprintf("%g, counting as %g for the %s left of an incident", c.Weight, c.EffectiveWeight, seconds(c.IncidentLeftS))

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/tidegate/internal/directory"
+	"example.com/tidegate/internal/inventory"
 )
 
 func addCamera(state *directory.State, id uint64, name string) directory.Change {
@@ -100,6 +101,19 @@ func TestARestoredClusterOutranksTheOldOne(t *testing.T) {
 	}
 	if !reflect.DeepEqual(harbourCameras(restored), harbourCameras(saved)) || len(saved.Station(1).Nodes) != 3 {
 		t.Error("the cameras, or the saved state, changed")
+	}
+}
+
+func TestKeysMadeAfterARestoreAreNotThoseMadeAfterTheBackup(t *testing.T) {
+	saved := harbour()
+	keys := func(state *directory.State) (issued, added inventory.Camera) {
+		cameras := harbourCameras(commit(t, state, addCamera(state, 0, "x")))
+		state.Reissue(&cameras[0])
+		return cameras[0], cameras[3]
+	}
+	lostIssued, lostAdded := keys(saved)
+	if issued, added := keys(must(saved.Restored(nodes("m1"), time.Unix(1_800_000_000, 0)))); issued == lostIssued || added == lostAdded {
+		t.Errorf("got %+v and %+v again", issued, added)
 	}
 }
 

@@ -37,7 +37,7 @@ func (s *State) Restored(nodes []Node, now time.Time) (*State, error) {
 	next := s.renumbered(s.Head()+1, s.Revision, now)
 	next.Cluster = NewCluster(nodes, s.Cluster.Replicas, s.lastNode())
 	next.Cluster.Revision, next.Cluster.Tokens = next.Revision, s.Cluster.Tokens
-	next.Cluster.Generation = max(s.Cluster.Generation+1, uint32(now.Unix()))
+	next.Cluster.Generation = s.Cluster.nextGeneration(now)
 	for _, station := range next.Stations {
 		station.Nodes, station.Moved = nil, false
 	}
@@ -49,7 +49,7 @@ func (s *State) Restored(nodes []Node, now time.Time) (*State, error) {
 // and tokens become those of keep, which is s or that copy, as far as it lists them.
 func (s *State) Reconciled(id uint64, keep, diverged *State, now time.Time) Change {
 	merged := State{Cluster: s.Cluster, Stations: slices.Clone(s.Stations)}
-	merged.Cluster.Tokens = keep.Cluster.Tokens
+	merged.Cluster.Tokens, merged.Cluster.Generation = keep.Cluster.Tokens, s.Cluster.nextGeneration(now)
 	for _, station := range keep.Stations {
 		if station.Packed == nil && !station.Removed && int(station.ID) <= len(s.Stations) {
 			continue
@@ -66,6 +66,8 @@ func (s *State) Reconciled(id uint64, keep, diverged *State, now time.Time) Chan
 	}
 	return Change{ID: id, Base: s.Revision, Adopt: merged.renumbered(id, max(s.Revision, diverged.Revision), now)}
 }
+
+func (c Cluster) nextGeneration(now time.Time) uint32 { return max(c.Generation+1, uint32(now.Unix())) }
 
 // renumbered copies a state to a revision that every node, station and camera will take for new. Changes may have
 // been made after the newest revision that is known, but fewer than one a second, so the time is above them all.

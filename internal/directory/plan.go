@@ -27,16 +27,17 @@ type draft struct {
 }
 
 type planner struct {
-	drafts   []*draft
-	byName   map[string]*draft
-	lastID   uint32
-	problems Problems
+	drafts     []*draft
+	byName     map[string]*draft
+	lastID     uint32
+	generation uint32
+	problems   Problems
 }
 
 // Plan works out the change that grants a wish, or returns its Problems. With prune, a list of stations or of
 // cameras that is not empty is complete: what it leaves out is removed.
 func (s *State) Plan(wish Wish, prune bool) (Plan, error) {
-	p := planner{byName: map[string]*draft{}, lastID: uint32(len(s.Stations))}
+	p := planner{byName: map[string]*draft{}, lastID: uint32(len(s.Stations)), generation: s.Cluster.Generation}
 	for _, station := range s.Live() {
 		old, err := station.Inventory()
 		if err != nil {
@@ -104,7 +105,7 @@ func (p *planner) declareCamera(row CameraRow, onlyListed bool) error {
 	if !known {
 		camera := DefaultCamera
 		d.stored.LastCamera++
-		camera.ID, camera.Name = d.stored.LastCamera, row.Name
+		camera.ID, camera.Name, camera.KeyGeneration = d.stored.LastCamera, row.Name, p.generation
 		i = len(d.new.Cameras)
 		d.cameras[Fold(row.Name)], d.new.Cameras, d.sources = i, append(d.new.Cameras, camera), append(d.sources, "")
 	}
@@ -162,6 +163,11 @@ func checkFloors(station inventory.Station) error {
 			station.Name, minimums.Mbps(), station.Max.Mbps())
 	}
 	return nil
+}
+
+// Reissue gives a camera a key that it has never had, even in the changes that a restore has undone.
+func (s *State) Reissue(camera *inventory.Camera) {
+	camera.KeyGeneration, camera.Revoked = max(camera.KeyGeneration+1, s.Cluster.Generation), false
 }
 
 // EditCamera works out the change that edits one camera, and returns the camera as edited.

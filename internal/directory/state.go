@@ -36,7 +36,7 @@ type Cluster struct {
 	LastNode uint32   // the highest id of a node that has been removed
 	Members  []uint32 // the nodes that host the directory group
 	Tokens   []Token
-	// Generation is that of new stations' sequence numbers. A restore puts it above all of the old cluster's.
+	// Generation is the least of new sequence numbers and keys. A restore puts it above all of the old cluster's.
 	Generation uint32
 }
 

@@ -18,7 +18,10 @@ import (
 	"example.com/tidegate/internal/config"
 )
 
-const probeTimeout = 3 * time.Second
+const (
+	probeTimeout  = 3 * time.Second
+	isolatedGrace = 150 * time.Millisecond
+)
 
 // Error is a refusal by the API, or with Status 0, a failure to reach it.
 type Error struct {
@@ -64,34 +67,44 @@ func (c *Client) Call(ctx context.Context, method, path string, in, out any) (er
 }
 
 // choose asks all servers at once, so that one which hangs costs no time. A node that has yet to fetch the
-// directory, and so knows no tokens, does not count.
+// directory does not count, and one that is cut off from the others counts only if no other answers soon.
 func (c *Client) choose(ctx context.Context) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	type probe struct {
-		server string
-		err    error
+		server  string
+		session struct{ Isolated bool }
+		err     error
 	}
 	probes := make(chan probe, len(c.settings.Servers))
 	for _, server := range c.settings.Servers {
-		go func() { probes <- probe{server, c.call(ctx, http.MethodGet, server, "/v1/whoami", nil, io.Discard)} }()
+		go func() {
+			p := probe{server: server}
+			p.err = c.call(ctx, http.MethodGet, server, "/v1/whoami", nil, &p.session)
+			probes <- p
+		}()
 	}
-	var failure error
-	detail := "no node answers:"
+	var isolated string
+	failure := &Error{Detail: "no node answers:"}
 	for range c.settings.Servers {
 		p := <-probes
-		if p.err == nil {
+		refusal, _ := errors.AsType[*Error](p.err)
+		switch {
+		case p.err == nil && !p.session.Isolated:
 			return p.server, nil
+		case p.err == nil:
+			isolated = p.server
+			time.AfterFunc(isolatedGrace, cancel)
+		case refusal != nil && refusal.Status == http.StatusUnauthorized: // unless another node knows a token that is new
+			failure = refusal
+		case failure.Status == 0:
+			failure.Detail += fmt.Sprintf("\n  %s: %v", p.server, p.err)
 		}
-		if refusal, ok := errors.AsType[*Error](p.err); ok && refusal.Status == http.StatusUnauthorized {
-			failure = refusal // unless another node knows a token that is new
-		}
-		detail += fmt.Sprintf("\n  %s: %v", p.server, p.err)
 	}
-	if failure != nil {
+	if isolated == "" {
 		return "", failure
 	}
-	return "", &Error{Detail: detail}
+	return isolated, nil
 }
 
 func (c *Client) call(ctx context.Context, method, server, path string, in, out any) error {
