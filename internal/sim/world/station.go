@@ -32,7 +32,9 @@ type Event struct {
 	*scenario.Event
 	Struck []int // the cameras drawn, rising; all of them for an event that takes no `cameras`
 
-	number int // in the scenario
+	// number counts the station's earlier events of the same kind. Draws follow from it, so that adding a fault to a
+	// scenario leaves the rest of its world as it was.
+	number int
 }
 
 // NewStation builds the truth about s.Stations[index].
@@ -47,12 +49,16 @@ func NewStation(s *scenario.Scenario, index int) *Station {
 		}
 	}
 	striking := make([][]Event, len(station.Cameras))
-	for number := range s.Events {
-		if _, here := slices.BinarySearch(s.Events[number].Stations, index); !here {
+	seen := map[scenario.Action]int{}
+	for i := range s.Events {
+		if _, here := slices.BinarySearch(s.Events[i].Stations, index); !here {
 			continue
 		}
-		event := Event{Event: &s.Events[number], number: number}
-		event.Struck = station.draw(event)
+		event := Event{Event: &s.Events[i], number: seen[s.Events[i].Do]}
+		if event.Struck = station.draw(event); len(event.Struck) == 0 { // only other stations have its group
+			continue
+		}
+		seen[event.Do]++
 		station.Events = append(station.Events, event)
 		for _, c := range event.Struck {
 			striking[c] = append(striking[c], event)
@@ -75,7 +81,7 @@ func (s *Station) draw(event Event) []int {
 	if event.Cameras == 0 || event.Cameras >= len(pool) {
 		return pool
 	}
-	d := s.dice.nth(forEvent, event.number)
+	d := s.dice.nth(forEvent, event.number).forkByName(string(event.Do))
 	for i := range event.Cameras {
 		j := i + d.below(len(pool)-i)
 		pool[i], pool[j] = pool[j], pool[i]

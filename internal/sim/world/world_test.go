@@ -45,6 +45,32 @@ func TestTheSeedAloneDecidesTheTruth(t *testing.T) {
 	}
 }
 
+func TestFaultsLeaveOtherEventsDrawsAlone(t *testing.T) {
+	const group = "{count: 40, top: [0.5, 1], half_mbps: [0.1, 2]}"
+	events := []string{"{at: 20s, do: incident, station: s, cameras: 7, for: 1s}", "{at: 21s, do: scene, station: s, cameras: 7}"}
+	calm := worldtest.Station(t, steady, group, events...)
+	faulty := worldtest.Station(t, steady, group,
+		append(events, "{at: 5s, do: kill, node: n1}", "{at: 6s, do: mute, station: s, cameras: 7, for: 1s}")...)
+	for c := range calm.Cameras {
+		a, b := calm.Cameras[c].At(20*time.Second), faulty.Cameras[c].At(20*time.Second)
+		if a.Incident != b.Incident || !reflect.DeepEqual(calm.Cameras[c].At(time.Minute).Scene, faulty.Cameras[c].At(time.Minute).Scene) {
+			t.Errorf("camera %d has another life", c)
+		}
+	}
+	if slices.Equal(faulty.Events[0].Struck, faulty.Events[1].Struck) {
+		t.Error("the mute and the incident drew the same cameras")
+	}
+}
+
+// An incident without cameras would count as a ramp of 0 ms.
+func TestAnEventPassesOverAStationWithoutItsGroup(t *testing.T) {
+	s := *worldtest.Station(t, steady, "{group: a, count: 1, top: 1, half_mbps: 1}", "{at: 20s, do: incident, station: s, for: 1s}").Scenario
+	s.Events[0].Group = "b"
+	if events := world.NewStation(&s, 0).Events; len(events) > 0 {
+		t.Errorf("got %+v", events)
+	}
+}
+
 func TestScenesComeAndAreDrawnAsDeclared(t *testing.T) {
 	truth := worldtest.Station(t, steady, "{count: 1000, top: 1, half_mbps: 1, demand_mbps: [0.5, 8], scene_every: 20s}")
 	var changes, logDemands []float64
