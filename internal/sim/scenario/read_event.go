@@ -29,7 +29,6 @@ func (r *reader) event(m *mapping) Event {
 		m.get("do").fail("missing; it is one of %s", strings.Join(actions, ", "))
 	}
 	e := Event{At: m.need("at").duration(0, 0, maxDuration), Do: Action(m.get("do").choice(actions...))}
-	lasts := func(v value) time.Duration { return v.duration(0, time.Millisecond, maxDuration) }
 	switch e.Do {
 	case Incident, Mute, Reboot, Freeze:
 		r.cameras(m, &e)
@@ -38,10 +37,10 @@ func (r *reader) event(m *mapping) Event {
 		r.cameras(m, &e)
 		e.Scene = readSceneValues(m)
 	case Kill:
-		e.Node, e.For = r.node(m.need("node")), m.get("for").durationOrNever(time.Millisecond, maxDuration)
+		e.Node, e.For = r.node(m.need("node")), lastsOrNever(m.get("for"))
 		e.Disk = Disk(m.get("disk").choice(string(DiskKeep), string(DiskEmpty), string(DiskOld)))
 	case KillRelay:
-		e.Stations, e.For = r.stationsNamed(m.need("station")), m.get("for").durationOrNever(time.Millisecond, maxDuration)
+		e.Stations, e.For = r.stationsNamed(m.need("station")), lastsOrNever(m.get("for"))
 	case Pause:
 		e.Node, e.For = r.node(m.need("node")), lasts(m.need("for"))
 	case Partition:
@@ -64,6 +63,16 @@ func (r *reader) event(m *mapping) Event {
 	return e
 }
 
+// lasts reads an event's length. The shortest is a millisecond, so a kill for 0s is a restart at once.
+func lasts(v value) time.Duration { return max(v.duration(0, 0, maxDuration), time.Millisecond) }
+
+func lastsOrNever(v value) time.Duration {
+	if v.never() {
+		return 0
+	}
+	return lasts(v)
+}
+
 func (r *reader) clock(m *mapping, e *Event) {
 	node, station := m.get("node"), m.get("station")
 	if node.present() == station.present() {
@@ -80,7 +89,9 @@ func (r *reader) clock(m *mapping, e *Event) {
 func (r *reader) cameras(m *mapping, e *Event) {
 	e.Stations, e.Group = r.stationsNamed(m.need("station")), m.get("group").text("")
 	if count := m.get("cameras"); !strings.EqualFold(count.text(everything), everything) {
-		e.Cameras = count.whole(0, 1, maxCamerasPerStation)
+		if e.Cameras = count.whole(0, 0, maxCameras); e.Cameras == 0 {
+			e.Stations = nil
+		}
 	}
 	hasGroup := func(station int) bool {
 		return slices.ContainsFunc(r.result.Stations[station].Groups, func(g Group) bool { return g.Name == e.Group })

@@ -78,7 +78,7 @@ func readLink(m *mapping) (link Link, stagger time.Duration) {
 		RTT:          m.get("rtt").duration(20*time.Millisecond, 0, 10*time.Second),
 		Jitter:       m.get("jitter").duration(time.Millisecond, 0, 10*time.Second),
 		ControlLoss:  m.get("control_loss").number(0.001, 0, 1),
-		Buffer:       m.get("buffer").duration(100*time.Millisecond, time.Millisecond, time.Minute),
+		Buffer:       m.get("buffer").duration(100*time.Millisecond, 0, time.Minute),
 		KernelQueue:  m.get("queue").choice("emulated", "kernel") == "kernel",
 	}
 	stagger = m.get("stagger").duration(0, 0, maxDuration)
@@ -136,13 +136,15 @@ func readGroup(m *mapping) Group {
 		Name:        cmp.Or(readName(m.get("group")), "camera"),
 		Count:       m.need("count").whole(0, 0, maxCamerasPerStation),
 		Weight:      m.get("weight").number(1, 0.001, 1_000_000),
-		Min:         lease.FromMbps(m.get("min_mbps").number(lease.Floor.Mbps(), lease.Floor.Mbps(), lease.Ceiling.Mbps())),
+		Min:         min(max(lease.FromMbps(m.get("min_mbps").number(0, 0, 1000)), lease.Floor), lease.Ceiling),
 		SampleNoise: m.get("sample_noise").number(0.02, 0, 10),
 		SampleBias:  m.get("sample_bias").number(0, 0, 10),
 		EncoderLag:  m.get("encoder_lag").duration(0, 0, time.Minute),
 		FPS:         m.get("fps").number(15, 1, 240),
 		GOP:         m.get("gop").whole(30, 1, 10_000),
-		SceneEvery:  m.get("scene_every").durationOrNever(100*time.Millisecond, 1000*maxDuration),
+	}
+	if every := m.get("scene_every"); !every.never() {
+		group.SceneEvery = every.duration(0, 0, 1000*maxDuration)
 	}
 	given, curve := readSceneValues(m), m.get("curve")
 	if !curve.present() {

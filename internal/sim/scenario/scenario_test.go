@@ -67,11 +67,19 @@ func TestOtherSpellingsGiveTheSameScenario(t *testing.T) {
 		"letter case": strings.NewReplacer("max_mbps", "Max_Mbps", "do: kill", "do: KILL").Replace(small),
 		"units":       strings.NewReplacer("60s", "1m", "at: 31s", "at: 31000 ms", "[0s,", "[0,").Replace(small),
 		"merge key":   strings.Replace(small, "count: 3, top: [0.8, 0.9]", "<<: &usual {count: 9, top: [0.8, 0.9]}, count: 3", 1),
+		"no wish":     strings.Replace(small, "count: 3,", "count: 3, min_mbps: 0, scene_every: 0s,", 1),
 		"markers":     "---\n" + small + "warmup:\n---\n",
 	} {
 		if !reflect.DeepEqual(parse(t, text), parse(t, small)) {
 			t.Errorf("%s: differs", way)
 		}
+	}
+}
+
+func TestZeroIsNeitherNeverNorAllInAnEvent(t *testing.T) {
+	events := parse(t, strings.NewReplacer("for: 5s", "for: 0s", "cameras: 2", "cameras: 0").Replace(small)).Events
+	if incident, kill := events[0], events[1]; len(incident.Stations) > 0 || kill.For != time.Millisecond {
+		t.Errorf("got %+v", events)
 	}
 }
 

@@ -107,13 +107,8 @@ func (v value) duration(absent, low, high time.Duration) time.Duration {
 	return d
 }
 
-// durationOrNever returns 0 for "never", which is also what an absent key means.
-func (v value) durationOrNever(low, high time.Duration) time.Duration {
-	if strings.EqualFold(v.text("never"), "never") {
-		return 0
-	}
-	return v.duration(0, low, high)
-}
+// never reports whether the value is "never", which is also what an absent key means.
+func (v value) never() bool { return strings.EqualFold(v.text("never"), "never") }
 
 func (v value) list() []value {
 	if !v.present() {
