@@ -9,6 +9,8 @@ import (
 	"net/netip"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"example.com/tidegate/internal/sim/plan"
 	"example.com/tidegate/internal/sim/scenario"
 )
@@ -17,9 +19,10 @@ import (
 const (
 	lowestPort  = 10_000
 	highestPort = 32_000
+	portsABlock = 16
 )
 
-// LocalLayout puts a whole run on this machine, on ports that are free.
+// LocalLayout puts a whole run on this machine, on ports that are free. No other run draws them while this process lives.
 func LocalLayout(s *scenario.Scenario) (plan.Layout, error) {
 	count := len(s.NodeNames()) * plan.PortsPerNode
 	if count > (highestPort-lowestPort)/2 {
@@ -28,12 +31,35 @@ func LocalLayout(s *scenario.Scenario) (plan.Layout, error) {
 	loopback := netip.AddrFrom4([4]byte{127, 0, 0, 1})
 	var err error
 	for range 50 {
-		first := lowestPort + rand.IntN(highestPort-lowestPort-count)
-		if err = portsFree(loopback, first, count); err == nil {
+		first := lowestPort + rand.IntN((highestPort-lowestPort-count)/portsABlock)*portsABlock
+		if err = portsFree(loopback, first, count); err != nil {
+			continue
+		}
+		if err = reserve(first, count); err == nil {
 			return plan.Layout{NodeHosts: []netip.Addr{loopback}, FirstPort: uint16(first)}, nil
 		}
 	}
 	return plan.Layout{}, fmt.Errorf("found no %d free ports in a row: %w", count, err)
+}
+
+// reserve keeps other runs off ports that look free before their node starts, and while it is down. It takes an
+// abstract socket name for each block, which the kernel releases when this process ends.
+func reserve(first, count int) error {
+	var taken []int
+	for block := first; block < first+count; block += portsABlock {
+		socket, err := unix.Socket(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+		if err == nil {
+			taken = append(taken, socket)
+			err = unix.Bind(socket, &unix.SockaddrUnix{Name: fmt.Sprint("@tidegate-ports-", block)})
+		}
+		if err != nil {
+			for _, socket := range taken {
+				_ = unix.Close(socket) // nothing was written
+			}
+			return fmt.Errorf("reserve port %d: %w", block, err)
+		}
+	}
+	return nil
 }
 
 func portsFree(host netip.Addr, first, count int) error {
