@@ -47,10 +47,10 @@ func Run(ctx context.Context, options Options) (*plan.Outcome, error) {
 		run = runVirtual
 	}
 	outcome, err := run(ctx, options)
-	if err != nil || options.Out == "" {
+	if outcome == nil || options.Out == "" {
 		return outcome, err
 	}
-	return outcome, WriteResults(options.Out, options.Scenario, outcome)
+	return outcome, errors.Join(err, WriteResults(options.Out, options.Scenario, outcome))
 }
 
 func runVirtual(ctx context.Context, options Options) (*plan.Outcome, error) {

@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"errors"
 	"io/fs"
 	"maps"
 	"os"
@@ -8,6 +9,7 @@ import (
 	"runtime"
 	"testing"
 
+	"example.com/tidegate/internal/check"
 	"example.com/tidegate/internal/sim"
 	"example.com/tidegate/internal/sim/plan"
 	"example.com/tidegate/internal/sim/scenario"
@@ -68,6 +70,23 @@ func TestOneSeedGivesTheSameBytesOnAnyNumberOfCores(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	if again := playInto(t, dir, 1); !maps.Equal(first, again) {
 		t.Error("the same seed gave other files")
+	}
+}
+
+func TestARunWithTooLittleToCheckFailsButIsScored(t *testing.T) {
+	s, err := scenario.Parse("leaderless.yaml", []byte(`
+duration: 2s
+stations: [{name: stop, link: {max_mbps: 9, capacity: [[0s, 9]]}, cameras: [{count: 3, top: 1, half_mbps: 1}]}]
+events: [{at: 0s, do: kill, node: all}]`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	dir := t.TempDir()
+	if _, err := sim.Run(t.Context(), sim.Options{Scenario: s, Policy: plan.Tidegate, Virtual: true, Out: dir}); !errors.Is(err, check.ErrTooLittle) {
+		t.Errorf("got %v", err)
+	}
+	if _, err := os.Stat(filepath.Join(dir, "summary.json")); err != nil {
+		t.Error(err)
 	}
 }
 

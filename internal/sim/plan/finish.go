@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"errors"
 	"io/fs"
 	"runtime"
 	"slices"
@@ -44,10 +45,11 @@ type Summary struct {
 func (o *Outcome) FullSummary() Summary { return Summary{o.Extras, o.Summary} }
 
 // Finish checks a run's records and scores it. The driver has filled in what it measured.
+// A run with too little to check is scored all the same, and comes with that error.
 func (p *Plan) Finish(records fs.FS, run score.Run, extras Extras) (*Outcome, error) {
-	report, err := check.Run(records)
-	if err != nil {
-		return nil, err
+	report, noVerdict := check.Run(records)
+	if noVerdict != nil && !errors.Is(noVerdict, check.ErrTooLittle) {
+		return nil, noVerdict
 	}
 	if err := readCommitments(records, run.Stations); err != nil {
 		return nil, err
@@ -58,7 +60,10 @@ func (p *Plan) Finish(records fs.FS, run score.Run, extras Extras) (*Outcome, er
 		run.Violations[string(promise)], run.Checked[string(promise)] = report.Violations[promise], report.Checked[promise]
 	}
 	result, err := score.Summarize(run)
-	return &Outcome{Result: result, Report: report, Extras: extras}, err
+	if err != nil {
+		return nil, errors.Join(noVerdict, err)
+	}
+	return &Outcome{Result: result, Report: report, Extras: extras}, noVerdict
 }
 
 // readCommitments fills in what each station's leaders recorded committing.
