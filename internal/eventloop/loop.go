@@ -106,7 +106,7 @@ func (l *Loop) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	events := make([]unix.EpollEvent, 256)
+	events := make([]unix.EpollEvent, 4096) // so that a burst to many sockets is read in one turn
 	var count int
 	poll := func(epoll uintptr) bool {
 		n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, epoll,
