@@ -63,13 +63,25 @@ func (t *Tracker) followArrivals() {
 		// The estimate is within jitter of the measure, so it moves only as fast as the measure is sure.
 		gain = min(leastError*arrived.rate/(arrived.high-arrived.low+1), 0.3)
 	}
-	t.capacity += (arrived.rate - t.capacity) * gain
+	moved := (arrived.rate - t.capacity) * gain
+	t.capacity += moved
 	if t.speed.rate > 0 && w.speed > 0 {
-		change := w.speed - w.left() - t.hidden
-		if change > 0 && w.rise < 0 {
-			gain = min(gain, 0.01) // the queue may have emptied, and then idle time would pass for others' traffic
-		}
+		t.reviseHidden(w, gain, moved)
+	}
+}
+
+// reviseHidden follows others' traffic quickly only as far as the queue and the capacity's own move bear it out.
+// Otherwise a queue that has just emptied would pass for more of it, and a misread speed for less.
+func (t *Tracker) reviseHidden(w window, gain, moved float64) {
+	change := w.speed - w.left() - t.hidden
+	slowly := change * min(gain, 0.01)
+	switch {
+	case change < 0:
+		t.hidden += min(max(change*gain, -moved), slowly)
+	case w.rise >= 0:
 		t.hidden += change * gain
+	default:
+		t.hidden += slowly
 	}
 }
 
@@ -82,7 +94,8 @@ func (t *Tracker) followSpeed() {
 	if t.queued == 0 {
 		t.capacity = max(t.capacity, t.speed.low-t.hidden)
 	}
-	t.capacity = max(min(t.capacity, t.speed.high-t.hidden), 0)
+	// A fall can wait to be seen twice: if it matters, a queue shows it.
+	t.capacity = max(min(t.capacity, max(t.speed.high, t.history.over(2*bluntWindow).speed)-t.hidden), 0)
 }
 
 func (t *Tracker) raiseTo(arrived float64) {

@@ -63,6 +63,11 @@ func TestCrossTrafficComesAndGoes(t *testing.T) {
 	})
 }
 
+func TestAStationWithAFifthOfTheWireKeepsItsQueueShort(t *testing.T) {
+	r := rig{seconds: 24, cameras: 40, max: 150, capacity: always(150), cross: steps(100, 10, 120, 18, 100)}
+	withEachClock(t, r, func(t *testing.T, tr trace) { tr.between(5, 24).fills(t, 0.9, 0.070) })
+}
+
 func TestASlowFallIsNotTakenForAFalseQueue(t *testing.T) {
 	falling := func(t float64) float64 { return 140 - 8*max(t-5, 0) }
 	withEachClock(t, rig{seconds: 15, capacity: falling}, func(t *testing.T, tr trace) {
@@ -142,7 +147,7 @@ func TestCamerasPauseOnlyWhileTheFloorsDoNotFit(t *testing.T) {
 func TestDeadCamerasFloorsDoNotHoldTheRestDown(t *testing.T) {
 	r := rig{seconds: 20, cameras: 20, dead: 40, max: 60, capacity: steps(30, 6, 3, 10, 30)}
 	withEachClock(t, r, func(t *testing.T, tr trace) {
-		tr.between(4, 6).fills(t, 0.95, 0.060)
+		tr.between(4, 5.9).fills(t, 0.95, 0.020)
 		tr.between(15, 20).fills(t, 0.97, 0.030)
 	})
 }

@@ -3,6 +3,8 @@ package capacity
 const (
 	// mostRandomLoss bounds the share of packets that is put down to chance.
 	mostRandomLoss = 0.04
+	// leastBuffer is less than any buffer holds.
+	leastBuffer = 0.002
 	// peakMemory is how long a queue is remembered, since a loss shows only at its sender's next packet.
 	peakMemory = 1.0
 	// floodPatience is how long heavy loss with no queue in sight may last.
@@ -27,7 +29,7 @@ func (l *losses) watch(now float64, lately window, queue float64, queued bool) (
 	lost := lately.lost / lately.arrived
 	switch {
 	case queued && l.overflowing(lately):
-		l.buffer = l.peak
+		l.buffer = max(l.peak, leastBuffer)
 	case !queued && !lately.full():
 		l.random += (min(lost, mostRandomLoss) - l.random) / 200
 	}

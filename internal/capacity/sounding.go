@@ -80,13 +80,14 @@ func (t *Tracker) watchIdleLink() {
 
 func (t *Tracker) startSounding() {
 	past := &t.soundings
-	cut := max(min(0.06+10*t.history.noise, 0.2), -t.steer()/2)
+	share := t.lately.share() // among others' traffic, it takes a deeper cut to move the queue
+	cut := max(min((0.06+10*t.history.noise)/share, deepestDrain), -t.steer()/2)
 	before := t.glance(cut)
-	if before.rise > 0.3*cut*before.span {
-		return // the capacity is still falling
+	if before.rise > 0.3*cut*share*before.span || t.losses.overflowing(t.lately) {
+		return // the capacity is not known yet
 	}
 	moved := t.base - past.lastBase
-	if math.Abs(moved) > t.margin()/2 {
+	if math.Abs(moved) > t.margin()/3 {
 		past.rest = max(past.rest/2, shortestRest)
 	} else {
 		past.rest = min(2*past.rest, longestRest)
@@ -98,7 +99,7 @@ func (t *Tracker) startSounding() {
 	t.sounding = &sounding{
 		cut: cut, started: t.now, deadline: t.now + t.queue/cut + 3*proofSpan, before: before,
 		first: t.base + t.queue, lowest: t.base + t.queue,
-		thorough: moved < -t.margin() || t.queued == 0,
+		thorough: moved < -t.margin()/3 || t.queued == 0,
 	}
 }
 
@@ -115,19 +116,23 @@ func (t *Tracker) followSounding(s *sounding) {
 		long = t.history.over(longestSpan) // cameras at their floors make no cut, so the rate may be near the capacity
 	}
 	idle := short.left() < min(s.before.left(), t.capacity)*(1-0.6*s.cut) &&
-		math.Abs(short.rise) < 0.3*s.cut*s.before.share()*short.span && !t.losses.overflowing(short)
+		math.Abs(short.rise) < 0.3*s.cut*s.before.share()*short.span
 	plausible := min(t.base+clockDrift*(t.now-past.confirmed), past.provenBase+mostUnproven) + t.margin()/3
 	switch {
+	case t.now > s.deadline || delay > s.lowest+t.target()+t.margin()/3 || t.losses.overflowing(t.lately):
+		t.sounding, past.ended = nil, t.now // not obeyed, or overtaken by a drop
 	case t.queue < t.margin()/4 && !s.thorough:
 		// The cut goes on for as long as the news takes, which uncovers a base delay that is lower than was thought.
 		t.touchBottom(t.base)
 	case idle && short.delay <= plausible:
 		t.touchBottom(short.delay)
 	case t.now > s.started+long.span && t.level(long):
+		if long.delay > plausible && s.cut < deepestDrain { // others' traffic may have hidden a small cut
+			s.cut, s.started, s.deadline = deepestDrain, t.now, t.now+3*proofSpan
+			return
+		}
 		past.provenBase = long.delay
 		t.touchBottom(long.delay)
-	case t.now > s.deadline || delay > s.lowest+t.target()+t.margin()/3:
-		t.sounding, past.ended = nil, t.now // not obeyed, or overtaken by a drop
 	}
 }
 

@@ -12,8 +12,8 @@ const (
 	leastReadings = 8
 	// longestSilence is how long a link that carries nothing is reported on.
 	longestSilence = 3.0
-	// leastMargin is the queue that keeps a quiet link busy.
-	leastMargin = 0.003
+	// leastMargin is the queue that keeps a quiet link busy, if its buffer is not too small for that.
+	leastMargin = 0.005
 
 	// Reports go out at multiples of reportEvery, so that those of a meter's stations wake a node together, and at
 	// once when the rate to send at changes by the share news.
@@ -117,7 +117,7 @@ func (t *Tracker) measureQueue() {
 }
 
 // margin is a queue that can be told from jitter.
-func (t *Tracker) margin() float64 { return leastMargin + 0.8*t.history.noise }
+func (t *Tracker) margin() float64 { return min(leastMargin, t.losses.buffer/4) + 0.8*t.history.noise }
 
 // pressed reports whether the queue is long enough for a fall in arrivals to be put down to the link.
 func (t *Tracker) pressed() bool { return t.queued > 0 && t.queue > 0.6*t.margin() }

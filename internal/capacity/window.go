@@ -1,7 +1,7 @@
 package capacity
 
 // leastShare bounds what is put down to others' traffic, in case the spacing comes from a faster hop.
-const leastShare = 0.35
+const leastShare = 0.25
 
 // window is what happened over the latest readings.
 type window struct {
@@ -30,7 +30,7 @@ func (w window) share() float64 {
 // delays the others too, so sending more wins a greater share.
 func (w window) left() float64 {
 	wire := w.arrived / w.share()
-	return max(wire-(wire-w.arrived)/max(1-w.rise/w.span, 0.5), w.arrived/2)
+	return max(wire-(wire-w.arrived)*min(w.sent()/w.arrived, 2), w.arrived/2)
 }
 
 func linkSpeed(w window) float64 { return w.speed }
