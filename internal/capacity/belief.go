@@ -7,6 +7,8 @@ const (
 	// others, which stall and then catch up.
 	sharpWindow = 0.003
 	bluntWindow = 0.015
+	// mostHidden is the greatest share of others' traffic at which the wire's speed says much about the rest.
+	mostHidden = 0.6
 	// provenFade is what each reading leaves of the most that has arrived: it halves in about a minute.
 	provenFade = 0.99995
 	// A queue that stood for less than briefScare is forgotten after calmAfter.
@@ -30,7 +32,7 @@ type scare struct {
 func (t *Tracker) revise() {
 	h := &t.history
 	t.speed, t.surge = measure{}, 0
-	if long := h.last(min(h.depth(), longestWindow)); long.speed > 0.95*long.arrived {
+	if long := h.last(min(h.depth(), longestWindow)); long.speed > 0.95*long.arrived && t.hidden < mostHidden*long.speed {
 		t.speed = h.steadiest(sharpWindow, longestWindow, linkSpeed)
 	}
 	surely := t.lately.arrived * (1 - 0.3*h.noise/t.lately.span)
@@ -50,7 +52,7 @@ func (t *Tracker) followArrivals() {
 	if t.speed.rate == 0 {
 		shortest, limit = bluntWindow, max(limit, t.history.readingsIn(bluntWindow))
 	}
-	arrived := t.history.steadiest(shortest, limit, window.left)
+	arrived := t.history.steadiest(shortest, limit, arrivalRate)
 	w := arrived.window
 	if arrived.rate < t.capacity {
 		t.surge = t.surgeFor(w)
@@ -65,7 +67,7 @@ func (t *Tracker) followArrivals() {
 	}
 	moved := (arrived.rate - t.capacity) * gain
 	t.capacity += moved
-	if t.speed.rate > 0 && w.speed > 0 {
+	if w.speed > 0.95*w.arrived {
 		t.reviseHidden(w, gain, moved)
 	}
 }
@@ -73,7 +75,7 @@ func (t *Tracker) followArrivals() {
 // reviseHidden follows others' traffic quickly only as far as the queue and the capacity's own move bear it out.
 // Otherwise a queue that has just emptied would pass for more of it, and a misread speed for less.
 func (t *Tracker) reviseHidden(w window, gain, moved float64) {
-	change := w.speed - w.left() - t.hidden
+	change := w.speed - w.arrived - t.hidden
 	slowly := change * min(gain, 0.01)
 	switch {
 	case change < 0:

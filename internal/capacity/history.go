@@ -162,7 +162,7 @@ func (h *history) steadiest(shortest float64, limit int, rateOf func(window) flo
 		if rate <= 0 || w.span < shortest && n < limit {
 			continue
 		}
-		doubt := 1.3*h.noise/max(w.span, jitterSpan)/w.share() + leastError
+		doubt := 1.3*h.noise/max(w.span, jitterSpan) + leastError
 		low, high := max(m.low, rate*(1-doubt)), min(m.high, rate*(1+doubt))
 		if low > high {
 			break

@@ -61,7 +61,7 @@ func (t *Tracker) sound() {
 	due := t.now > max(past.ended, past.idle)+past.rest
 	stubborn := t.now > max(past.ended, past.tamed)+stubbornAfter
 	if due || stubborn || t.now > past.ended+suspiciousRest && t.pressed() && t.suspect() {
-		t.startSounding()
+		t.startSounding(due)
 	}
 }
 
@@ -78,12 +78,11 @@ func (t *Tracker) watchIdleLink() {
 	}
 }
 
-func (t *Tracker) startSounding() {
+func (t *Tracker) startSounding(due bool) {
 	past := &t.soundings
-	share := t.lately.share() // among others' traffic, it takes a deeper cut to move the queue
-	cut := max(min((0.06+10*t.history.noise)/share, deepestDrain), -t.steer()/2)
+	cut := max(min(0.06+10*t.history.noise, 0.2), -t.steer()/2)
 	before := t.glance(cut)
-	if before.rise > 0.3*cut*share*before.span || t.losses.overflowing(t.lately) {
+	if before.rise > 0.3*cut*before.span || t.losses.overflowing(t.lately) {
 		return // the capacity is not known yet
 	}
 	moved := t.base - past.lastBase
@@ -94,12 +93,13 @@ func (t *Tracker) startSounding() {
 	}
 	past.lastBase = t.base
 	if t.queued > 0 { // the capacity is held from now on, so it must not be a burst's
-		t.capacity = min(t.capacity, t.history.over(proofSpan/4).left()*(1+cut/4))
+		t.capacity = min(t.capacity, t.history.over(proofSpan/4).arrived*(1+cut/4))
 	}
 	t.sounding = &sounding{
 		cut: cut, started: t.now, deadline: t.now + t.queue/cut + 3*proofSpan, before: before,
 		first: t.base + t.queue, lowest: t.base + t.queue,
-		thorough: moved < -t.margin()/3 || t.queued == 0,
+		// A long look costs little unless jitter is high, and then a quick one overshoots far enough.
+		thorough: t.queued == 0 || moved < -t.margin()/3 || due && t.history.noise < leastMargin/2,
 	}
 }
 
@@ -115,8 +115,8 @@ func (t *Tracker) followSounding(s *sounding) {
 	if long.arrived > s.before.arrived*(1-s.cut/2) && !t.suspect() {
 		long = t.history.over(longestSpan) // cameras at their floors make no cut, so the rate may be near the capacity
 	}
-	idle := short.left() < min(s.before.left(), t.capacity)*(1-0.6*s.cut) &&
-		math.Abs(short.rise) < 0.3*s.cut*s.before.share()*short.span
+	idle := short.arrived < min(s.before.arrived, t.capacity)*(1-0.6*s.cut) &&
+		math.Abs(short.rise) < 0.3*s.cut*short.span
 	plausible := min(t.base+clockDrift*(t.now-past.confirmed), past.provenBase+mostUnproven) + t.margin()/3
 	switch {
 	case t.now > s.deadline || delay > s.lowest+t.target()+t.margin()/3 || t.losses.overflowing(t.lately):
@@ -127,7 +127,7 @@ func (t *Tracker) followSounding(s *sounding) {
 	case idle && short.delay <= plausible:
 		t.touchBottom(short.delay)
 	case t.now > s.started+long.span && t.level(long):
-		if long.delay > plausible && s.cut < deepestDrain { // others' traffic may have hidden a small cut
+		if long.delay > plausible && s.cut < deepestDrain && !t.alone() { // others' traffic may have hidden a small cut
 			s.cut, s.started, s.deadline = deepestDrain, t.now, t.now+3*proofSpan
 			return
 		}
@@ -147,6 +147,9 @@ func (t *Tracker) level(w window) bool {
 	return math.Abs(w.rise) < 3*tolerance && h.bend(h.readingsIn(w.span)/2) < 2*tolerance &&
 		math.Abs(h.over(w.span/4).delay-w.delay) < tolerance
 }
+
+// alone reports whether the link is known to carry little but this station's video.
+func (t *Tracker) alone() bool { return t.hidden < 0.2*t.speed.rate && t.speed.rate > 0 }
 
 // suspect reports whether the capacity has fallen with no word from the wire's speed.
 func (t *Tracker) suspect() bool {
