@@ -72,6 +72,7 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	c := startCluster(t)
 	cameras := startCameras(c)
 	operators := startOperators(c, cameras)
+	defer watchStalls(t)()
 	random := dice(0)
 	time.Sleep(respite)
 	for _, i := range random.Perm(len(faults)) {
@@ -93,6 +94,20 @@ func TestPromisesHoldThroughFaults(t *testing.T) {
 	judgeLeases(v, c.timeline, cameras, operators)
 	judgeOperators(v, c.timeline, cameras, operators)
 	v.report()
+}
+
+// watchStalls logs when the test itself, which is also the network, was held up. That explains a failure, but excuses none.
+func watchStalls(t *testing.T) (stop func()) {
+	const tick, notable = 5 * time.Millisecond, 25 * time.Millisecond
+	watch := newCrew()
+	watch.members.Go(func() {
+		for last := now(); watch.rest(tick); last = now() {
+			if stall := now() - last; stall > notable {
+				t.Logf("%6.2fs the test stalled for %v", last.Seconds(), stall.Round(time.Millisecond))
+			}
+		}
+	})
+	return watch.stop
 }
 
 // verdicts counts what was checked and what was wrong, for each promise.
