@@ -196,7 +196,7 @@ func judgeRequests(v *verdicts, l timeline, f *fleet) {
 	prompt := v.promise("incident", 2000, "cameras' requests, each to be answered once within 500 ms")
 	served := v.promise("incident", 1000, "of those, with a majority in reach")
 	strained := v.promise("incident", 300, "of those, with a node out of order")
-	outcomes, slowest := map[string]int{}, time.Duration(0)
+	outcomes, slowest, granted := map[string]int{}, time.Duration(0), 0
 	for _, u := range f.units.all() {
 		for _, b := range u.boots {
 			for _, r := range b.requests {
@@ -214,6 +214,9 @@ func judgeRequests(v *verdicts, l timeline, f *fleet) {
 				if !l.majority(r.asked, a.at) {
 					continue
 				}
+				if a.Granted {
+					granted++
+				}
 				calm := l.calm(r.asked, a.at)
 				fair := a.Granted && a.Heading >= camera.Floor ||
 					outcome == "not_committed" || outcome == "undelivered" || outcome == "no_majority" && !calm
@@ -225,8 +228,9 @@ func judgeRequests(v *verdicts, l timeline, f *fleet) {
 		}
 	}
 	v.t.Log("cameras' requests:", outcomes, "slowest:", slowest)
-	v.promise("incident", 1, "count of grants, which must be half of all answers").
-		demand(2*outcomes["granted"] >= prompt.judged, f.ended, "%v", outcomes)
+	if granted < served.judged*9/10 { // refusing everything would keep the promise, and test nothing
+		v.t.Errorf("a majority granted only %d of %d requests", granted, served.judged)
+	}
 }
 
 // judgeRenewals demands that a majority keeps every camera leased.

@@ -112,8 +112,11 @@ func judgeOrders(v *verdicts, l timeline, o *operators) {
 			prompt.demand(each && r.answered <= r.sent+answerWithin, r.sent, "%v: %v", r.call, r.Cameras)
 		}
 		for _, view := range r.views {
+			sound := l.sound(view.node, view.sent-connectedFor, view.answered)
+			cutOff := l.meets(view.node, view.sent, view.sent, func(s *setback) bool { return s.from+time.Second < view.sent && view.answered < s.to })
 			switch left := view.Camera.Left; {
-			case !view.ok() || !l.majority(view.sent, view.answered) || !l.sound(view.node, view.sent-connectedFor, view.answered):
+			case !view.ok() || !l.majority(view.sent, view.answered):
+			case !sound && (!cutOff || view.Stale): // a node that has had time to notice its trouble must admit it or be right
 			case view.answered < r.sent+r.lasts-answerWithin:
 				lasting.demand(left > 0, view.sent, "%s/%s has no incident (%v), though %v for %v",
 					r.station.name, cameraName(r.number), view.call, r.call, r.lasts)

@@ -76,6 +76,7 @@ type (
 	}
 	explanation struct {
 		call
+		Stale  bool
 		Camera struct {
 			Left float64 `json:"incident_left_s"`
 		}
