@@ -19,10 +19,11 @@ import (
 
 // Bounds that keep a slip of the keyboard from using up the machine.
 const (
+	maxFileBytes         = 8 << 20 // parsing can take a hundred times as much memory
 	maxDuration          = 24 * time.Hour
 	maxNodes             = 1000
 	maxStations          = 20_000
-	maxCamerasPerStation = 20_000
+	maxCamerasPerStation = 14_000 // each takes two of the 28,232 ports that Linux hands out for an address
 	maxCameras           = 2_000_000
 	maxScenesPerStation  = 500_000
 	maxMbps              = 100_000
@@ -63,6 +64,9 @@ func read(path string, source io.Reader) (*Scenario, error) {
 	text, err := sheet.ReadText(path, source)
 	if err != nil {
 		return nil, err
+	}
+	if len(text) > maxFileBytes {
+		return nil, fmt.Errorf("%s: larger than %d MB; put long capacities in a trace file", path, maxFileBytes>>20)
 	}
 	var document, extra yaml.Node
 	decoder := yaml.NewDecoder(strings.NewReader(text))

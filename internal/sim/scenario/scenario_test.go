@@ -110,11 +110,13 @@ func TestErrorsNameFileLineAndKey(t *testing.T) {
 		{", for: 20s", "", "s.yaml:14: for: missing"},
 		{"name: east", "name: all", "s.yaml:4: name: the name \"all\" is taken"},
 		{"events:", "---\nevents:", "s.yaml:12: a second document"},
+		{"count: 3,", "count: 14001,", "s.yaml:11: count: \"14001\" is not a number from 0 to 14000"},
+		{"events:", strings.Repeat("#\n", maxFileBytes/2), "s.yaml: larger than 8 MB"},
 		{small, "# nothing\n", "s.yaml: the file is empty"},
 	} {
 		_, err := Parse("s.yaml", []byte(strings.Replace(small, c.old, c.new, 1)))
 		if err == nil || !strings.Contains(err.Error(), c.want) {
-			t.Errorf("%q for %q: got %v, want %q", c.new, c.old, err, c.want)
+			t.Errorf("%.80q for %q: got %v, want %q", c.new, c.old, err, c.want)
 		}
 	}
 }
