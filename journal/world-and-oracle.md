@@ -11,6 +11,10 @@ meet different scenes. Instead every purpose (scene times, each scene, each even
 clips, frame sizes) forks its own SplitMix64 stream from the seed and the station's name. A camera's life becomes a list
 of phases in which nothing changes, built before the run, and nothing about the truth ever crosses a process.
 
+An event's stream was at first labelled by its place in the file. Playing one incident with and without kills before
+it showed the flaw: `equal`, which no kill touches, lost 11.0% in one and 15.7% in the other, because other cameras had
+the incident. The label is now the event's kind and its number among the station's events of that kind.
+
 ## The encoder's 99%
 
 The encoder must make 99% of its target, give or take 0.3, after a leaky bucket has trimmed its frames. The obvious way is
@@ -38,6 +42,10 @@ once by (floor, minimum or surplus; then slope). The optimum for any capacity is
 Fenwick tree finds it in logarithmic time. The three regimes (floors do not fit, minimums do not fit, ordinary) are
 just the order of the sort. That made it affordable to ask every 10 ms and at every change: 40 ms for a minute of a
 250-camera station (`go test -bench Judge ./internal/sim/score`), and 41 CPU-seconds for all of `national`, after the run.
+
+Ranking a whole run at once made memory grow with its scenes: 400 cameras with 240,000 scenes took 3.4 GB and 40
+CPU-seconds to play and score. The oracle now ranks four changes a camera ahead, and again when those are used up: 143 MB
+and 23 s (one run each, on a busy machine), with the same score.
 
 It is tested against the Lagrangian dual, which reads the raw curves at every kbit/s and builds no envelope. They agree
 within 0.05% on S-curves, falling staircases, minimums, incidents and reboots.

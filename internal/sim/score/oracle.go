@@ -10,18 +10,22 @@ import (
 	"example.com/tidegate/internal/sim/world"
 )
 
+// changesRankedPerCamera bounds the oracle's memory, however many scenes a run has.
+const changesRankedPerCamera = 4
+
 // oracle divides a station's capacity perfectly.
 //
-// Every camera's curve in every phase is cut into slivers of rate, and all are ranked once, best first. The best
+// Every camera's curve in its next phases is cut into slivers of rate, and all are ranked, best first. The best
 // division at any moment is then a prefix of the slivers in force, which a Fenwick tree finds in logarithmic time.
 type oracle struct {
 	truth   *world.Station
 	slivers []sliver  // by rank
-	ranks   [][][]int // by camera and phase, rising
+	ranks   [][][]int // by camera and phase, from the one in force; rising
 	tree    []share   // over ranks, from 1, of the slivers in force
 
 	phases  []int    // each camera's phase in force
 	changes []change // still to come, in order of time
+	ranked  int      // how many of them bring a phase that is ranked
 }
 
 // share is some rate and what it earns in a second.
@@ -45,30 +49,43 @@ type division struct {
 func newOracle(truth *world.Station) *oracle {
 	o := &oracle{truth: truth, ranks: make([][][]int, len(truth.Cameras)), phases: make([]int, len(truth.Cameras))}
 	for c := range truth.Cameras {
-		camera := &truth.Cameras[c]
-		o.ranks[c] = make([][]int, len(camera.Phases))
-		for p := range camera.Phases {
-			o.slivers = appendSlivers(o.slivers, camera, int32(c), int32(p))
-			if p > 0 {
-				o.changes = append(o.changes, change{camera.Phases[p].Start, c})
-			}
+		for _, phase := range truth.Cameras[c].Phases[1:] {
+			o.changes = append(o.changes, change{phase.Start, c})
 		}
 	}
 	slices.SortStableFunc(o.changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
+	o.rank()
+	return o
+}
+
+// rank ranks the slivers of the phases in force and of those that the next changes bring.
+func (o *oracle) rank() {
+	o.ranked = min(len(o.changes), changesRankedPerCamera*len(o.phases))
+	ahead := make([]int, len(o.phases))
+	for _, next := range o.changes[:o.ranked] {
+		ahead[next.camera]++
+	}
+	o.slivers = o.slivers[:0]
+	for c, present := range o.phases {
+		o.ranks[c] = make([][]int, ahead[c]+1)
+		for p := range o.ranks[c] {
+			o.slivers = appendSlivers(o.slivers, &o.truth.Cameras[c], int32(c), int32(present+p))
+		}
+	}
 	slices.SortFunc(o.slivers, compareSlivers)
 	for rank, s := range o.slivers {
-		o.ranks[s.camera][s.phase] = append(o.ranks[s.camera][s.phase], rank)
+		ranks := &o.ranks[s.camera][int(s.phase)-o.phases[s.camera]]
+		*ranks = append(*ranks, rank)
 	}
 	o.tree = make([]share, len(o.slivers)+1)
-	for c := range truth.Cameras {
+	for c := range o.phases {
 		o.enter(c, 1)
 	}
-	return o
 }
 
 // enter puts the slivers of a camera's present phase in force, or with sign -1 takes them out.
 func (o *oracle) enter(camera int, sign lease.Rate) {
-	for _, rank := range o.ranks[camera][o.phases[camera]] {
+	for _, rank := range o.ranks[camera][0] {
 		rate := sign * o.slivers[rank].width
 		value := float64(rate) * o.slivers[rank].slope
 		for i := rank + 1; i < len(o.tree); i += i & -i {
@@ -85,8 +102,13 @@ func (o *oracle) advance(now, limit time.Duration) time.Duration {
 		if next.at > now {
 			return min(next.at, limit)
 		}
+		if o.ranked == 0 {
+			o.rank()
+		}
+		o.ranked--
 		o.enter(next.camera, -1)
 		o.phases[next.camera]++
+		o.ranks[next.camera] = o.ranks[next.camera][1:]
 		o.enter(next.camera, 1)
 	}
 	return limit
@@ -114,7 +136,7 @@ func (o *oracle) divide(mbps float64) division {
 func (o *oracle) rateOf(d division, cameras []int) lease.Rate {
 	var total lease.Rate
 	for _, camera := range cameras {
-		for _, rank := range o.ranks[camera][o.phases[camera]] {
+		for _, rank := range o.ranks[camera][0] {
 			if rank == d.whole {
 				total += d.partial
 			}

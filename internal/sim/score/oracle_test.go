@@ -73,6 +73,18 @@ func TestOracleMeetsTheDualBound(t *testing.T) {
 	}
 }
 
+func TestOracleRanksOnlyTheScenesThatComeNext(t *testing.T) {
+	truth := worldtest.Station(t, "[[0s, 1]]", "{count: 3, top: [0.6, 1], half_mbps: [0.1, 3], steep: [1, 6], scene_every: 200ms}")
+	o := newOracle(truth)
+	for now := time.Duration(0); now < time.Minute; now += 3 * time.Second {
+		o.advance(now, now)
+		near(t, fmt.Sprint("the value at ", now), o.divide(5).value/dualBound(truth, now, 5000), 1, 5e-4)
+		if most := 3 * (changesRankedPerCamera + 1) * (len(smoothRates) + 1); len(o.slivers) > most {
+			t.Fatalf("%d slivers, want at most %d", len(o.slivers), most)
+		}
+	}
+}
+
 func TestOracleUnderScarcityAndPlenty(t *testing.T) {
 	s := worldtest.Station(t, "[[0s, 1]]", `{count: 1, weight: 1, min_mbps: 1, top: 1, half_mbps: 0.3},
 		{count: 1, weight: 100, top: 1, half_mbps: 0.3}, {count: 1, weight: 10, top: 1, half_mbps: 1}`).Scenario
