@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"bytes"
 	"net/netip"
 	"time"
 
@@ -48,6 +49,10 @@ func (a *Agent) Schedule(now time.Duration) Schedule { return a.terms.schedule(n
 // Receive takes a datagram and tells whether the Schedule has changed. Anything forged, stale or meant for another
 // camera or boot is ignored.
 func (a *Agent) Receive(now time.Duration, from netip.AddrPort, datagram []byte) (rescheduled bool) {
+	if bytes.Equal(datagram, wire.Pong) {
+		a.routes.hearPong(from)
+		return false
+	}
 	header, err := wire.Peek(datagram)
 	if err != nil {
 		return false
@@ -107,5 +112,5 @@ func (a *Agent) Advance(now time.Duration) (next time.Duration) {
 	if now >= a.reportAt() {
 		a.report(now)
 	}
-	return min(a.reportAt(), a.incident.refuseAt())
+	return min(a.reportAt(), a.incident.refuseAt(), a.routes.ping(now))
 }

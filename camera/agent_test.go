@@ -1,6 +1,7 @@
 package camera
 
 import (
+	"bytes"
 	"math"
 	"net/netip"
 	"slices"
@@ -36,6 +37,7 @@ type bench struct {
 	*Agent
 	t        *testing.T
 	now      time.Duration
+	pings    int
 	reports  []sentReport
 	answers  []Answer
 	answered []time.Duration
@@ -46,6 +48,10 @@ func newBench(t *testing.T, relay netip.AddrPort) *bench {
 	b.Agent = NewAgent(0, AgentConfig{
 		Key: testKey, Controllers: testNodes, Relay: relay, Boot: testBoot,
 		Send: func(to netip.AddrPort, datagram []byte) {
+			if bytes.Equal(datagram, wire.Ping) {
+				b.pings++
+				return
+			}
 			sent := sentReport{to: to}
 			if err := sent.Open(datagram, &testKey); err != nil {
 				t.Fatal(err)
@@ -268,5 +274,20 @@ func TestRelayIsUsedOnlyWhileItWorks(t *testing.T) {
 		if b.now-fedAt > lease.Period {
 			t.Fatal("the lease ran out before the camera left out the same relay again")
 		}
+	}
+}
+
+func TestACameraWhoseRelayLivesWaitsOutAFailoverBeforeGoingDirect(t *testing.T) {
+	b := newBench(t, testRelay)
+	b.run(100 * ms)
+	b.feed(testRelay, time.Second)
+	b.run(70 * ms)
+	b.Receive(b.now, testRelay, wire.Pong)
+	b.run(250 * ms)
+	if got := b.destinations(); b.pings != 1 || !slices.Equal(got, []netip.AddrPort{testRelay}) {
+		t.Errorf("after %d pings, reports went to %v", b.pings, got)
+	}
+	if b.run(150 * ms); len(b.destinations()) != len(testNodes)+1 {
+		t.Error("it never went direct")
 	}
 }

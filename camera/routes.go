@@ -4,10 +4,17 @@ import (
 	"net/netip"
 	"time"
 
+	"example.com/tidegate/internal/actor"
 	"example.com/tidegate/internal/locate"
+	"example.com/tidegate/internal/wire"
 )
 
 const (
+	// pingAfter is the silence after which a camera asks whether its relay lives, in time to know when it starves.
+	pingAfter = 160 * time.Millisecond
+	// relayPatience is how long a starved camera keeps to a relay that lives. The leader is then the likelier cause,
+	// and a whole fleet's direct reports would hold up its successor's first grants.
+	relayPatience = 250 * time.Millisecond
 	// searchAfter is how long a camera starves before it suspects that its station has moved, or that its relay
 	// takes reports up and brings nothing down.
 	searchAfter = time.Second
@@ -31,6 +38,8 @@ type routes struct {
 	relay                 netip.AddrPort
 	trusted               bool // the newest grant came by the relay, or nothing has been tried yet
 	tried                 bool // every camera starts out starved, which is no reason yet to doubt the relay
+	ponged                bool // the relay has answered a ping since the newest grant
+	pingAt                time.Duration
 	bypassed              bool // the last report left the relay out, as a trial
 	nextTrial, nextDirect time.Duration
 	shun                  time.Duration
@@ -40,20 +49,34 @@ type routes struct {
 func newRoutes(now time.Duration, config *AgentConfig) routes {
 	return routes{
 		replicas: locate.NewReplicas(config.Controllers), send: config.Send,
-		relay: config.Relay, trusted: true, nextTrial: now, shunUntil: now,
+		relay: config.Relay, trusted: true, pingAt: actor.Never, nextTrial: now, shunUntil: now,
 	}
 }
 
 // fed notes where a new grant came from.
 func (r *routes) fed(now time.Duration, from netip.AddrPort) {
-	r.trusted = from == r.relay
+	r.trusted, r.ponged, r.pingAt = r.relay.IsValid() && from == r.relay, false, actor.Never
 	if r.trusted {
-		r.shun = 0
+		r.shun, r.pingAt = 0, now+pingAfter
 	} else if r.bypassed {
 		r.shun = min(max(2*r.shun, shortestShun), longestShun)
 		r.shunUntil, r.nextTrial = now+r.shun, now
 	}
 	r.bypassed = false
+}
+
+// ping asks after the relay if that is due, and returns when it next is.
+func (r *routes) ping(now time.Duration) time.Duration {
+	if now >= r.pingAt {
+		r.pingAt = actor.Never
+		r.send(r.relay, wire.Ping)
+	}
+	return r.pingAt
+}
+
+// hearPong counts an answer only while one is awaited.
+func (r *routes) hearPong(from netip.AddrPort) {
+	r.ponged = r.ponged || from == r.relay && r.pingAt == actor.Never
 }
 
 // report sends a report to every replica. Asking says that it has an unanswered request; starvedFor is negative
@@ -72,7 +95,8 @@ func (r *routes) report(now time.Duration, datagram []byte, asking bool, starved
 		return
 	}
 	r.nextDirect = now + lostDirectEvery
-	if !relayed || !r.trusted || asking || starvedFor >= 0 && r.tried {
+	doubted := starvedFor >= relayPatience || starvedFor >= 0 && !r.ponged
+	if !relayed || !r.trusted || asking || doubted && r.tried {
 		for _, replica := range r.replicas.Addrs() {
 			r.send(replica, datagram)
 		}

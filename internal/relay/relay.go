@@ -6,6 +6,7 @@
 package relay
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -73,6 +74,8 @@ func (r *Relay) Addr() netip.AddrPort { return r.socket.Addr() }
 func (r *Relay) receive(now time.Duration, from netip.AddrPort, datagram []byte) {
 	header, err := wire.Peek(datagram)
 	switch {
+	case bytes.Equal(datagram, wire.Ping):
+		r.socket.Send(from, wire.Pong)
 	case err != nil || header.Station != r.key.Station:
 	case header.Kind == wire.KindFanOut && r.reader.Open(wire.KindFanOut, datagram, &r.key) == nil:
 		for item, ok := r.reader.Next(); ok; item, ok = r.reader.Next() {

@@ -139,3 +139,12 @@ func TestAFloodOnTheLANDoesNotReachTheUplink(t *testing.T) {
 		t.Errorf("a flood made %d bundles, and a full load %d", flood, full)
 	}
 }
+
+func TestAPingGetsAPongAndAPongGetsNothing(t *testing.T) {
+	_, socket := newRelay(t)
+	socket.receive(0, cameraAddr(1), wire.Ping)
+	socket.receive(0, cameraAddr(1), wire.Pong)
+	if got := socket.sent[cameraAddr(1)]; len(got) != 1 || string(got[0]) != string(wire.Pong) {
+		t.Errorf("the relay sent %v", socket.sent)
+	}
+}
