@@ -109,6 +109,18 @@ func TestAnEncoderThatIgnoresACutFillsNoMemory(t *testing.T) {
 	}
 }
 
+func TestAKeyFrameThatCannotBeInTimeIsNotReplacedForEver(t *testing.T) {
+	pacer := NewPacer[struct{}](0, 150*ms)
+	pacer.Push(0, Frame[struct{}]{Left: 9000, Key: true}) // 240 ms at the floor
+	for now := time.Second / 15; now < time.Second; now += time.Second / 15 {
+		drain(pacer, now, 0)
+		if pacer.Plan(now).Key {
+			t.Fatalf("another key frame is wanted at %v", now)
+		}
+		pacer.Push(now, Frame[struct{}]{Captured: now, Left: 2000})
+	}
+}
+
 func TestAPausedCameraResumesWithAKeyFrame(t *testing.T) {
 	pacer := NewPacer[struct{}](0, testDeadline)
 	pacer.Push(0, Frame[struct{}]{Left: 5000, Key: true})

@@ -30,7 +30,8 @@ func (p *Pacer[T]) Plan(now time.Duration) Plan {
 		return Plan{Discarded: p.Abandon()}
 	}
 	all, timely := p.forecast(now, rate)
-	if timely.frames < all.frames && all.sent+frameGap+transit > now+p.deadline {
+	// A key frame that takes longer to send than the backlog would only be late in its turn.
+	if wait := all.sent + frameGap - now; timely.frames < all.frames && wait > max(p.deadline-transit, p.steering.keyTime(rate)) {
 		p.broken, all = true, timely
 		p.steering.gain = min(p.steering.gain, 1) // it may have been a still scene, not a weak encoder
 	}

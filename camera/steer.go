@@ -38,6 +38,11 @@ func newSteering(deadline time.Duration) steering {
 // aim is the rate that the encoder should really make.
 func (s *steering) aim(allowed Rate) float64 { return min(float64(allowed)*s.share, float64(s.demand)) }
 
+// keyTime is how long a large key frame takes to send. No encoder aims below the floor.
+func (s *steering) keyTime(allowed Rate) time.Duration {
+	return time.Duration(float64(keyFrameTime) * max(s.aim(allowed), float64(Floor)) / float64(allowed))
+}
+
 // adjust takes the time since it was last called, and the backlog, which is negative for a pacer that has been idle.
 func (s *steering) adjust(allowed Rate, passed, backlog time.Duration) {
 	idle := min(max(-backlog, 0), passed).Seconds()

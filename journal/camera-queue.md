@@ -65,6 +65,18 @@ headroom, and the controller grants more than is sent. On `drop`, that took a 30
 of a staircase; samples are now reported at the grant that they take. Headroom of 3% at the default deadline gained 0.03
 on `drop` and lost 0.6 on `measured`, so there is none.
 
+At the floor there is no headroom to leave, so under a short deadline every key frame was late and was replaced by
+another, for ever. The pacer now replaces a backlog only if that is longer than a key frame would be. One run each of
+`drop`, with the longest dark time in brackets; nothing changes at 500 ms:
+
+| deadline | 100 ms | 150 ms | 200 ms | 250 ms | 300 ms |
+| --- | --- | --- | --- | --- | --- |
+| always replace | 19.8 (40 s) | 17.1 (36 s) | 8.5 (0.5 s) | 1.43 (0.3 s) | 0.03 (0.4 s) |
+| **unless a key frame takes longer** | 18.7 (5.6 s) | 16.0 (3.9 s) | 7.7 (1.5 s) | 1.09 (0.7 s) | 0.03 (0.3 s) |
+
+The peers leave the same headroom, but cannot book it back. Without it, and with the first row's rule, `weighted` lost
+100, 84, 14.9, 11.1 and 10.0, against 33, 31, 22.3, 12.5 and 9.8 with it. So from 200 to 250 ms it is not at its best.
+
 ## What remains
 
 Lag still costs about 2 points on `drop` at 800 ms. Once the rate is halved, a key frame made for the old rate cannot
