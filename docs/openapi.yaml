@@ -209,7 +209,7 @@ components:
           format: double
           type: number
         stale:
-          description: The replica that answered knows no leader. If it is only cut off, the cameras may have newer grants.
+          description: The replica that answered knows no working leader. If it is only cut off, the cameras may have newer grants.
           type: boolean
         station:
           type: string

@@ -27,8 +27,8 @@ an old boot and an old placement, and so earns two answers. Sending costs severa
   so the flood would use up the victim's allowance. Rejected.
 - **Several sockets, chosen by the kernel's hash.** It confines a flood to a share of the senders, but that share then
   starves, and batches get smaller all the time. Not built.
-- **Ration the answers to strangers** (chosen). While the socket stays full, a turn sends at most 16 challenges and
-  placements. Grants, brakes and refusals are never rationed, nor is anything through a relay. Nothing is dropped
+- **Ration the answers to strangers** (chosen). While the socket stays full, a node sends at most 20,000 challenges
+  and placements a second (in the table, 16 a turn). Grants, brakes and refusals are never rationed, nor is anything through a relay. Nothing is dropped
   unread, and no sender has to be identified.
 
 The first ration ended as soon as the socket emptied, which the ration itself brought about. The node then fell behind
@@ -43,3 +43,11 @@ The core reads no clock, so it cannot time itself. It takes two signs from its d
 runs 25 ms late, and sixteen turns in a row that did not empty the socket. Either makes every station skip accuracy
 samples for half a second. Learning from them is about a third of the loop's time, and curves change far more slowly
 than leases expire.
+
+That was not enough. Trying the runbook with 11,500 cameras and no relays left one node alone with all of them after
+`recover`, and cameras lost their leases. Sending grants filled its turns, each turn read at most 256 datagrams, and so
+the socket held up to 7 MB of reports, incident requests among them, and dropped 27,000 in under ten seconds. The limit
+that protects timers from a flood had put renewals ahead of everything. A turn may now read 256 KB, which is up to 2,048
+small reports, and no more full bundles than before. In the same trial, on a less busy machine, the node was still
+overloaded but dropped none. The ration, counted by the turn, had the same flaw, and is now counted by time. The three
+floods then gave 120, 130 and 130 ms.

@@ -39,3 +39,7 @@ otherwise idle 32-core machine:
 | --- | --- | --- | --- |
 | one thread (e3905d8) | 375 (one refused), 201, 194 | 223, 0, 0 | 1.91, 1.69, 1.77 |
 | help after 0.5 ms (675a29a) | 79, 160, 82 | 0, 60, 0 | 2.05, 1.96, 1.84 |
+
+Answers came sooner, for 11% more CPU at a size that one thread still just manages. So help now comes after 2 ms
+(f595ae1), which we did not measure by itself. This machine cannot play 63,000 cameras in real time, so the doubling is
+an estimate from the profile.

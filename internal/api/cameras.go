@@ -19,6 +19,9 @@ import (
 // followerDelay lets the leader's answer, which is the freshest, come first if there is a leader.
 const followerDelay = 150 * time.Millisecond
 
+// staleAfter is several epochs. A leader that has just woken, or been cut off, does not yet know that it is deposed.
+const staleAfter = 300 * time.Millisecond
+
 // Camera is a camera's rate, and what decides it.
 type Camera struct {
 	Name            string      `json:"name"`
@@ -46,7 +49,7 @@ type Cameras struct {
 	Price     float64   `json:"price" doc:"The weighted accuracy that one more Mbit/s of the link would buy."`
 	CurveMbps []float64 `json:"curve_mbps"`
 	Cameras   []Camera  `json:"cameras"`
-	Stale     bool      `json:"stale" doc:"The replica that answered knows no leader. If it is only cut off, the cameras may have newer grants."`
+	Stale     bool      `json:"stale" doc:"The replica that answered knows no working leader. If it is only cut off, the cameras may have newer grants."`
 }
 
 // Explanation says why one camera has its rate.
@@ -113,7 +116,7 @@ func (s *Server) describeCameras(ctx context.Context, query cameraQuery) (Camera
 		}
 		now = core.Local(now)
 		status := replica.Status(now)
-		found := &Cameras{Station: entry.Name, Stale: !status.LeaderKnown, Price: status.Price, CurveMbps: mbps(curve.Rates[:]), Cameras: []Camera{}}
+		found := &Cameras{Station: entry.Name, Stale: !status.LeaderKnown || status.SinceEntry > staleAfter, Price: status.Price, CurveMbps: mbps(curve.Rates[:]), Cameras: []Camera{}}
 		replica.VisitCameras(now, func(c *station.CameraStatus) {
 			if query.Camera == 0 || query.Camera == c.ID {
 				learnt, _ := replica.Curve(c.ID)
@@ -126,7 +129,7 @@ func (s *Server) describeCameras(ctx context.Context, query cameraQuery) (Camera
 		return Cameras{}, errors.Join(err, errNoReplica)
 	}
 	if found.Stale {
-		time.Sleep(followerDelay) // for a follower that knows better
+		time.Sleep(2 * followerDelay) // for a follower that knows better
 	}
 	return *found, nil
 }

@@ -79,7 +79,7 @@ func Status(w io.Writer, status api.Status) {
 func Explanation(w io.Writer, e api.Explanation) {
 	c := e.Camera
 	if e.Stale {
-		fmt.Fprintln(w, "This comes from a replica that knows no leader. If it is only cut off, the camera may have a newer grant.")
+		fmt.Fprintln(w, "This comes from a replica that knows no working leader. If it is only cut off, the camera may have a newer grant.")
 	}
 	weight := fmt.Sprint(c.Weight)
 	if c.IncidentLeftS > 0 {

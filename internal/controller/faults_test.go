@@ -61,12 +61,14 @@ func TestRepliesAreRationedForAsLongAsAFloodAsksForThem(t *testing.T) {
 			t.Fatalf("only %d of a burst were answered", answered)
 		}
 	}
-	for now := time.Duration(0); now < 10*calmAfter; now += time.Millisecond {
-		if answered := turn(now, fullTurn/2); answered != floodReplies {
-			t.Fatalf("%d were answered at %v", answered, now)
-		}
+	var answered time.Duration
+	for now := time.Duration(0); now <= 10*calmAfter; now += time.Millisecond {
+		answered += time.Duration(turn(now, fullTurn/2))
 	}
-	if turn(time.Minute, 0); turn(time.Minute, fullTurn) != fullTurn {
+	if want := 10 * calmAfter / replyCost; answered > want || answered < want*99/100 {
+		t.Errorf("%d were answered, not %d", answered, want)
+	}
+	if turn(time.Minute, 0); l.flooded {
 		t.Error("the ration outlasted the flood")
 	}
 }

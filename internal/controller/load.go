@@ -9,20 +9,24 @@ import (
 const (
 	// lateTimer is how late a station's timer may run before the node counts as overloaded.
 	lateTimer = 25 * time.Millisecond
-	// A turn with fullTurn datagrams has not emptied the socket. A short run of those is a flood, and a long one
+	// A turn with fullTurn datagrams found the socket backed up. A short run of those is a flood, and a long one
 	// is an overload.
 	fullTurn      = 200
 	floodTurns    = 4
 	overloadTurns = 16
-	// floodReplies is how many strangers are answered in each turn of a flood.
-	floodReplies = 16
+	// During a flood one stranger is answered in each replyCost, and mostSaved of that time can be saved up.
+	replyCost = 50 * time.Microsecond
+	mostSaved = 100 * time.Millisecond
 	// calmAfter is how long after its last sign an overload or a flood counts as over.
 	calmAfter = 500 * time.Millisecond
 )
 
 // load tells from the driver's behaviour whether the node keeps up. A turn is one call of Advance.
 type load struct {
-	received, replies   int // in this turn
+	now                 time.Duration
+	received            int           // in this turn
+	refused             bool          // a reply, in this turn
+	repliesPaid         time.Duration // until when earlier replies have used the ration
 	full                int
 	overloadUntil       time.Duration
 	floodUntil          time.Duration
@@ -34,13 +38,13 @@ func (l *load) turn(now time.Duration) {
 		l.full = 0
 	}
 	// The ration itself lets the node keep up, so using it up must prolong it.
-	if l.full >= floodTurns || l.replies > floodReplies {
+	if l.full >= floodTurns || l.refused {
 		l.floodUntil = now + calmAfter
 	}
 	if l.full >= overloadTurns {
 		l.overloadUntil = now + calmAfter
 	}
-	l.received, l.replies = 0, 0
+	l.now, l.received, l.refused = now, 0, false
 	l.flooded, l.overloaded = now < l.floodUntil, now < l.overloadUntil
 }
 
@@ -57,6 +61,10 @@ func (l *load) mayReply(to wire.Route) bool {
 	if !l.flooded || to.Relayed {
 		return true
 	}
-	l.replies++
-	return l.replies <= floodReplies
+	if l.repliesPaid >= l.now {
+		l.refused = true
+		return false
+	}
+	l.repliesPaid = max(l.repliesPaid, l.now-mostSaved) + replyCost
+	return true
 }

@@ -3,6 +3,7 @@ package eventloop_test
 import (
 	"bytes"
 	"context"
+	"net"
 	"net/netip"
 	"testing"
 	"time"
@@ -111,5 +112,28 @@ func TestPostedWorkCanSetATimer(t *testing.T) {
 	loop.Post(func(now time.Duration) { due = now + 5*time.Millisecond })
 	if at := <-fired; at < earliest {
 		t.Errorf("fired %s early", earliest-at)
+	}
+}
+
+func TestABacklogOfSmallDatagramsIsReadInOneTurn(t *testing.T) {
+	const backlog = 300 // fits the kernel's default limit on a socket's buffer
+	turns := make(chan int, backlog)
+	start(t, func(n actor.Network) actor.Actor {
+		received := 0
+		socket := must(n.Listen(netip.MustParseAddrPort("127.0.0.1:0"), func(time.Duration, netip.AddrPort, []byte) { received++ }))
+		sender := must(net.Dial("udp", socket.Addr().String()))
+		defer sender.Close()
+		for range backlog {
+			must(sender.Write(make([]byte, 60)))
+		}
+		return advanceFunc(func(time.Duration) time.Duration {
+			if received > 0 {
+				turns <- received
+			}
+			return actor.Never
+		})
+	})
+	if got := <-turns; got <= 256 {
+		t.Errorf("the first turn read %d of %d", got, backlog)
 	}
 }

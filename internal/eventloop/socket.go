@@ -16,8 +16,10 @@ import (
 const (
 	// socketBuffer is asked of the kernel, which may give less. Memory is only taken while datagrams wait.
 	socketBuffer = 4 << 20
-	// batchesPerTurn keeps a flooded socket from holding up timers and other sockets.
-	batchesPerTurn = 8
+	// These keep a flooded socket from holding up timers and other sockets. Small datagrams are quickly dealt with,
+	// and a loop whose turns are long must still read them as fast as they come.
+	batchesPerTurn = 64
+	bytesPerTurn   = 256 << 10
 )
 
 type socket struct {
@@ -67,12 +69,12 @@ func (l *Loop) readRested() time.Duration {
 	next := actor.Never
 	l.resting = slices.DeleteFunc(l.resting, func(s *socket) bool {
 		if now := Now(); now >= s.restEnds {
-			switch count := s.read(); {
+			switch count, emptied := s.read(); {
 			case count == 0:
 				s.restEnds = 0
 				l.setInterest(s.fd, unix.EPOLLIN)
 				return true
-			case count < batchesPerTurn*batchSize: // otherwise more are waiting
+			case emptied:
 				s.restEnds = now + l.rest
 			}
 		}
@@ -82,21 +84,19 @@ func (l *Loop) readRested() time.Duration {
 	return next
 }
 
-func (s *socket) read() (total int) {
+func (s *socket) read() (total int, emptied bool) {
 	inbox := s.owner.loop.inbox
-	for range batchesPerTurn {
+	for bytes := 0; !emptied && total < batchesPerTurn*batchSize && bytes < bytesPerTurn; {
 		count := inbox.receive(s.fd)
 		now := Now()
 		for i := range count {
 			from, payload := inbox.datagram(i)
 			s.receive(now, from, payload)
-			s.owner.due = 0
+			s.owner.due, bytes = 0, bytes+len(payload)
 		}
-		if total += count; count < batchSize {
-			break
-		}
+		total, emptied = total+count, count < batchSize
 	}
-	return total
+	return total, emptied
 }
 
 // detach takes a connection's descriptor away from Go's poller, which would otherwise wake for it too.
