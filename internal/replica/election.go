@@ -211,7 +211,7 @@ func (g *group) rank(member uint64) int {
 // admitCandidate reports whether Raft should consider a request for a vote or pre-vote.
 func (g *group) admitCandidate(m *pb.Message) bool {
 	theirs, mine := position{Term: m.GetLogTerm(), Index: m.GetIndex()}, g.log.last()
-	if theirs.before(g.floor) || g.host.disk.err != nil { // a vote that cannot be stored is never sent
+	if theirs.before(g.floor) {
 		return false
 	}
 	if m.GetType() == pb.MsgVote {
@@ -224,6 +224,8 @@ func (g *group) admitCandidate(m *pb.Message) bool {
 		g.forgetLeader()
 	}
 	switch {
+	case g.host.disk.err != nil:
+		return false // its vote could not be stored, and so never sent
 	case g.leader != 0:
 		return g.state == raft.StateLeader && !g.majorityAlive()
 	case g.contested() > orderly || m.GetTerm() <= g.log.term:

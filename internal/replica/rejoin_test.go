@@ -387,3 +387,20 @@ func TestReturningVoterEndsALongWaitAtOnce(t *testing.T) {
 	c.run(250 * time.Millisecond)
 	c.requireServed()
 }
+
+func TestLeaderWhoseDiskRecoversAsItHandsOverStillVotes(t *testing.T) {
+	for full := 400 * time.Millisecond; full < 1200*time.Millisecond; full += 50 * time.Millisecond {
+		c := running(t, 3, 1)
+		c.node(3).kill()
+		first := c.node(1)
+		first.disk.Full = true
+		c.run(full)
+		first.disk.Full = false
+		for first.host.Stats().DiskError != nil {
+			c.run(time.Millisecond)
+		}
+		if c.run(3 * tick); first.leads()+c.node(2).leads() == 0 {
+			t.Fatalf("no leader soon after a disk that was full for %v", full)
+		}
+	}
+}
