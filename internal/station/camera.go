@@ -69,6 +69,7 @@ func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, held
 	if r.Boot != c.boot {
 		if !echoes {
 			s.challenge(now, c, from, r.Boot)
+			s.refuseUnproven(now, c, from, r)
 			return
 		}
 		c.adopt(now, r)

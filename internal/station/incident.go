@@ -82,20 +82,33 @@ func (s *Station) advanceRequests(now time.Duration) time.Duration {
 }
 
 func (s *Station) refuse(now time.Duration, c *camera) {
-	refusal := wire.Refusal{Boot: c.boot, Request: c.request.id, Reason: wire.ReasonNoLeader}
-	switch obstacle := s.config.Host.Obstacle(); {
-	case s.committed(c):
-		refusal.Reason = wire.ReasonUndelivered
-	case obstacle == replica.NoMajority:
-		refusal.Reason = wire.ReasonNoMajority
-	case s.leaderKnown || now < s.electedBy || obstacle == replica.SlowDisks:
-		refusal.Reason = wire.ReasonNotCommitted
+	refusal := wire.Refusal{Boot: c.boot, Request: c.request.id, Reason: wire.ReasonUndelivered}
+	if !s.committed(c) {
+		refusal.Reason = s.whyUncommitted(now)
 	}
 	if !c.request.refused {
 		c.request.refused = true
 		s.counts.Refusals++
 	}
 	s.send(c.route, refusal.Append(s.datagram[:0], &c.key))
+}
+
+// refuseUnproven answers a boot that has yet to echo a challenge, once there is no time left to wait for that.
+func (s *Station) refuseUnproven(now time.Duration, c *camera, to wire.Route, r *wire.Report) {
+	if r.Incident.ID != 0 && !r.Incident.Answered && r.Incident.Age >= earliestRefusal && r.Incident.Age < answerWithin {
+		refusal := wire.Refusal{Boot: r.Boot, Request: r.Incident.ID, Reason: s.whyUncommitted(now)}
+		s.send(to, refusal.Append(s.datagram[:0], &c.key))
+	}
+}
+
+func (s *Station) whyUncommitted(now time.Duration) wire.Reason {
+	switch obstacle := s.config.Host.Obstacle(); {
+	case obstacle == replica.NoMajority:
+		return wire.ReasonNoMajority
+	case s.leaderKnown || now < s.electedBy || obstacle == replica.SlowDisks:
+		return wire.ReasonNotCommitted
+	}
+	return wire.ReasonNoLeader
 }
 
 // committed reports whether the camera's request is in the ledger.

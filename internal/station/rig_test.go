@@ -40,6 +40,7 @@ type rigCamera struct {
 	key        wire.Key
 	report     wire.Report
 	off        bool
+	losesEcho  bool
 	asked      time.Duration
 	echoes     map[*rigReplica]uint64
 	lastReport []byte
@@ -136,7 +137,7 @@ func (p *rigReplica) Send(_ wire.Route, datagram []byte) {
 	case grant.Open(datagram, &c.key) == nil:
 		c.grants, c.grantAt, c.report.Newest = append(c.grants, grant), p.rig.now, grant.Seq
 		c.report.Incident.Answered = c.report.Incident.Answered || grant.Request != 0
-	case challenge.Open(datagram, &c.key) == nil && challenge.Boot == c.report.Boot:
+	case challenge.Open(datagram, &c.key) == nil && challenge.Boot == c.report.Boot && !c.losesEcho:
 		c.echoes[p] = challenge.Nonce
 	case refusal.Open(datagram, &c.key) == nil:
 		c.refusals, c.report.Incident.Answered = append(c.refusals, refusal.Reason), true

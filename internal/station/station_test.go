@@ -216,3 +216,14 @@ func TestLeaderThatSatOnARequestIsBlamedAndNotTheElection(t *testing.T) {
 		t.Errorf("refusals %v", c.refusals)
 	}
 }
+
+func TestRequestOfAnUnprovenBootIsStillAnswered(t *testing.T) {
+	r := newRig(4, 8000)
+	c := r.cameras[0]
+	c.report.Boot, c.losesEcho = 2, true
+	r.ask(c)
+	r.run(360 * ms)
+	if len(c.refusals) == 0 || c.newest().Boot != 1 {
+		t.Errorf("refusals %v, and a grant for boot %d", c.refusals, c.newest().Boot)
+	}
+}
