@@ -395,11 +395,11 @@ func TestLeaderWhoseDiskRecoversAsItHandsOverStillVotes(t *testing.T) {
 		first := c.node(1)
 		first.disk.Full = true
 		c.run(full)
-		first.disk.Full = false
+		first.disk.Full, first.syncDelay = false, 130*time.Millisecond
 		for first.host.Stats().DiskError != nil {
 			c.run(time.Millisecond)
 		}
-		if c.run(3 * tick); first.leads()+c.node(2).leads() == 0 {
+		if c.run(2*first.syncDelay + tick); c.node(2).host.Leader(1) == 0 {
 			t.Fatalf("no leader soon after a disk that was full for %v", full)
 		}
 	}
