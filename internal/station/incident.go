@@ -14,12 +14,12 @@ import (
 const (
 	// answerWithin is the promise to a camera that asks for priority.
 	answerWithin = 500 * time.Millisecond
-	// A refusal is timed to reach the camera at refusalArrives, which leaves time for a repeat before the agent
-	// refuses the request itself. From earliestRefusal it still arrives in time over a 150 ms round trip.
+	// A refusal is timed to reach the camera at refusalArrives, which leaves time for repeats before the agent
+	// refuses the request itself. From earliestRefusal that still holds over a 150 ms round trip.
 	refusalArrives  = 400 * time.Millisecond
-	earliestRefusal = 300 * time.Millisecond
+	earliestRefusal = 250 * time.Millisecond
 	// refuseEvery repeats a refusal, which may be lost.
-	refuseEvery = 25 * time.Millisecond
+	refuseEvery = 15 * time.Millisecond
 	// electionTime is ample for an election. Until it has passed, a request waited on the old leader, not on the new.
 	electionTime = 100 * time.Millisecond
 	// LongestIncident ends an incident that nobody prolongs.
