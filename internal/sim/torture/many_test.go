@@ -4,7 +4,7 @@ package torture
 
 import "testing"
 
-const fixedSeeds = 600
+const fixedSeeds = 1000
 
 func TestAFixedSetOfSeedsPassesAndReachesEveryOverlap(t *testing.T) {
 	if missed := demandPasses(t, 1, fixedSeeds).Missed(); len(missed) > 0 {

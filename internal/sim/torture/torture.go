@@ -72,12 +72,15 @@ func (c *Campaign) add(result Result) {
 	}
 }
 
-// Missed lists the pairs of different kinds of fault that never overlapped.
+// keptApart is the one pair of kinds that no seed combines, since the promises exclude it.
+var keptApart = [2]string{"old_disk", "recover"}
+
+// Missed lists the other pairs of different kinds of fault that never overlapped.
 func (c *Campaign) Missed() (pairs []string) {
 	kinds := Kinds()
 	for i, first := range kinds {
 		for _, second := range kinds[i+1:] {
-			if c.Overlaps[[2]string{first, second}] == 0 {
+			if pair := [2]string{first, second}; c.Overlaps[pair] == 0 && pair != keptApart {
 				pairs = append(pairs, first+" + "+second)
 			}
 		}
@@ -99,8 +102,8 @@ func (c *Campaign) Print(out io.Writer) {
 			fmt.Fprintf(out, "%*d", width, c.Overlaps[[2]string{other, kind}])
 		}
 	}
-	missed, pairs := c.Missed(), len(kinds)*(len(kinds)-1)/2
-	fmt.Fprintf(out, "\nreached %d of %d overlaps of two kinds", pairs-len(missed), pairs)
+	missed, pairs := c.Missed(), len(kinds)*(len(kinds)-1)/2-1
+	fmt.Fprintf(out, "\nreached %d of the %d possible overlaps of two kinds", pairs-len(missed), pairs)
 	if len(missed) > 0 && len(missed) < len(kinds) {
 		fmt.Fprintf(out, "; not %s", strings.Join(missed, ", "))
 	}
