@@ -208,3 +208,10 @@ func TestNoTroubleLeavesTheLinkIdleOrSwamped(t *testing.T) {
 		})
 	}
 }
+
+func TestATinyBufferIsNotKeptOverflowing(t *testing.T) {
+	tr := rig{seconds: 15, buffer: 0.002}.run(t).between(5, 15)
+	if share := float64(tr.dropped()) * packetMbit / (120 * 10); share > 0.002 || tr.used() < 0.95 {
+		t.Errorf("%.4f of the packets were dropped, and %.3f of the link used", share, tr.used())
+	}
+}

@@ -4,7 +4,7 @@ const (
 	// mostRandomLoss bounds the share of packets that is put down to chance.
 	mostRandomLoss = 0.04
 	// leastBuffer is less than any buffer holds.
-	leastBuffer = 0.006
+	leastBuffer = 0.001
 	// bufferDoubt is what each reading adds to the buffer, in case the loss had another cause: it doubles in half a minute.
 	bufferDoubt = 1.0001
 	// peakMemory is how long a queue is remembered, since a loss shows only at its sender's next packet.
@@ -30,7 +30,7 @@ func (l *losses) watch(now float64, lately window, queue float64, queued bool) (
 	l.buffer = max(l.buffer*bufferDoubt, queue)
 	lost := lately.lost / lately.arrived
 	switch {
-	case queued && l.overflowing(lately) && l.peak > leastBuffer/2:
+	case l.overflowing(lately) && (lately.full() || queued && l.peak > leastMargin):
 		l.buffer = max(l.peak, leastBuffer)
 	case !queued && !lately.full():
 		l.random += (min(lost, mostRandomLoss) - l.random) / 200
