@@ -33,7 +33,7 @@ all where Raft's own argument stops: lost disks and recovery.
 | 37 of 1,000 | **A station stayed at its floors for good** after a drop below them, and a station that had moved lost its meter. Every promise held, so only the demand to leave the floors saw it. That demand was added after a story test failed. | ffa2206 |
 | 10 of 20,000 | The same, where the inventory had cameras that never send: their floors hid the room to probe. | 49272c0 |
 | 2 of 1,500 | A drain waited for a node that had not learnt its curves. | 8fa17b1, e567559 |
-| 2 of 4,200, then 19 of 3,000 under a stricter checker, then 5 of 1,500, then 2 of 5,000, then 4 of 20,000 | **`no_leader` from a connected majority,** in five rounds: an election of three syncs on a slow disk; a wiped or restarted replica that answered first; a disk that had only just healed; a leader that failed late in the request's wait; a ballot that still waited for a slow disk after a fast node had returned. | One sync fewer (83b4a11), and refusals that name their real cause (0c9ed35, 8fa17b1), and ballots timed by the disks that are there (42ddc4c). |
+| 2 of 4,200, then 19 of 3,000 under a stricter checker, then 5 of 1,500, then 2 of 5,000, then 4 of 20,000 | **`no_leader` from a connected majority,** in five rounds: an election of three syncs on a slow disk; a wiped or restarted replica that answered first; a disk that had only just healed; a leader that failed late in the request's wait; a ballot that still waited for a slow disk after a fast node had returned. | One sync fewer (83b4a11), and refusals that name their real cause (0c9ed35, 8fa17b1), and ballots timed by the disks that are there (42ddc4c). One more, a vote lost to a disk that was recovering, turned up after 20,000 clean seeds (352c642), so others may remain. |
 | the flood test | A replayed brake made the pacer work out its schedule again, which moved packets by 1 ns. | The agent ignores it. A flooded run now equals a calm one, record for record. |
 
 ## Mistakes in torture itself
