@@ -233,6 +233,12 @@ components:
             - "null"
         key:
           type: string
+        role:
+          enum:
+            - camera
+            - meter
+            - relay
+          type: string
         station:
           type: string
         version:
@@ -240,6 +246,7 @@ components:
           type: integer
       required:
         - version
+        - role
         - station
         - key
         - controllers

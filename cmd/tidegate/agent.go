@@ -26,7 +26,7 @@ type agentCommand struct {
 }
 
 func (c *agentCommand) Run(ctx context.Context) error {
-	device, err := config.LoadDevice(c.Config)
+	device, err := config.LoadDevice(c.Config, config.CameraRole)
 	if err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func (c *meterCommand) Run(ctx context.Context) error {
 }
 
 func (c *meterCommand) addMeter(loop *eventloop.Loop, path string, meters map[uint32]func(meter.Feed)) error {
-	device, err := config.LoadDevice(path)
+	device, err := config.LoadDevice(path, config.MeterRole)
 	if err != nil {
 		return err
 	}

@@ -21,7 +21,7 @@ type relayCommand struct {
 }
 
 func (c *relayCommand) Run(ctx context.Context) error {
-	device, err := config.LoadDevice(c.Config)
+	device, err := config.LoadDevice(c.Config, config.RelayRole)
 	if err != nil {
 		return err
 	}

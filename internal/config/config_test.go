@@ -52,7 +52,10 @@ func TestANewClusterIsPrivateAndCannotBeOverwritten(t *testing.T) {
 	if err := config.WriteDevices(dir, must(config.Devices(cluster.Secrets.Cluster, cluster.State, cluster.State.Live()))); err != nil {
 		t.Fatal(err)
 	}
-	camera := must(config.LoadDevice(filepath.Join(dir, "stations", "..%2Fup", "cameras", "a%2Fb.yaml")))
+	camera := must(config.LoadDevice(filepath.Join(dir, "stations", "..%2Fup", "cameras", "a%2Fb.yaml"), config.CameraRole))
+	if _, err := config.LoadDevice(filepath.Join(dir, "stations", "..%2Fup", "meter.yaml"), config.RelayRole); err == nil || !strings.Contains(err.Error(), `"meter"`) {
+		t.Errorf("a meter's settings for a relay: %v", err)
+	}
 	if camera.Key != cluster.Secrets.Cluster.CameraKey(1, 1, 0) || len(camera.Controllers) != 2 {
 		t.Errorf("got %+v", camera)
 	}
@@ -137,7 +140,7 @@ func TestABackupReadsBackUnlessItIsDamaged(t *testing.T) {
 
 func TestAnyNameMakesAFileAndOnlyVoidKeysAreRemoved(t *testing.T) {
 	dir, long := t.TempDir(), strings.Repeat("駅", directory.MaxNameLength-1)
-	device := config.Device{Version: config.Version, Station: long, Key: new(wire.Secret).MeterKey(1), Controllers: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7400")}}
+	device := config.Device{Version: config.Version, Role: config.CameraRole, Station: long, Key: new(wire.Secret).MeterKey(1), Controllers: []netip.AddrPort{netip.MustParseAddrPort("192.0.2.1:7400")}}
 	write := func(names ...string) []string {
 		station := config.StationDevices{Meter: device, Relay: device}
 		for _, device.Camera = range names {

@@ -22,7 +22,7 @@ type StationDevices struct {
 
 // CameraDevice makes a camera's settings.
 func CameraDevice(secret wire.Secret, state *directory.State, station *directory.Station, camera inventory.Camera) Device {
-	return Device{Version: Version, Station: station.Name, Camera: camera.Name, Controllers: state.Controllers(station),
+	return Device{Version: Version, Role: CameraRole, Station: station.Name, Camera: camera.Name, Controllers: state.Controllers(station),
 		Key: secret.CameraKey(station.ID, camera.ID, camera.KeyGeneration)}
 }
 
@@ -36,6 +36,7 @@ func Devices(secret wire.Secret, state *directory.State, stations []*directory.S
 		}
 		all[i].Meter = Device{Version: Version, Station: station.Name, Controllers: state.Controllers(station)}
 		all[i].Relay = all[i].Meter
+		all[i].Meter.Role, all[i].Relay.Role = MeterRole, RelayRole
 		all[i].Meter.Key, all[i].Relay.Key = secret.MeterKey(station.ID), secret.RelayKey(station.ID)
 		for _, camera := range unpacked.Cameras {
 			if !camera.Revoked {
@@ -75,7 +76,7 @@ func writeCameras(dir string, cameras []Device) error {
 			continue
 		}
 		path := filepath.Join(dir, file.Name())
-		if old, err := LoadDevice(path); err == nil && fileName(old.Camera)+".yaml" == file.Name() {
+		if old, err := LoadDevice(path, CameraRole); err == nil && fileName(old.Camera)+".yaml" == file.Name() {
 			if err := os.Remove(path); err != nil {
 				return err
 			}

@@ -75,11 +75,22 @@ type Seed struct {
 // Device is the settings of a camera's agent or of a station's meter.
 type Device struct {
 	Version     int              `yaml:"version" json:"version"`
+	Role        Role             `yaml:"role" json:"role" enum:"camera,meter,relay"`
 	Station     string           `yaml:"station" json:"station"`
 	Camera      string           `yaml:"camera,omitempty" json:"camera,omitempty"`
 	Key         wire.Key         `yaml:"key" json:"key"`
 	Controllers []netip.AddrPort `yaml:"controllers" json:"controllers"`
 }
+
+// Role is the kind of a device. A key works for only one.
+type Role string
+
+// The roles.
+const (
+	CameraRole Role = "camera"
+	MeterRole  Role = "meter"
+	RelayRole  Role = "relay"
+)
 
 // Client tells an operator's commands how to reach the HTTP API. Authority is relative to the file.
 type Client struct {
@@ -105,11 +116,14 @@ func LoadController(path string) (Controller, error) {
 	return c, nil
 }
 
-// LoadDevice reads a camera's or a meter's settings.
-func LoadDevice(path string) (Device, error) {
+// LoadDevice reads the settings of a device in a role.
+func LoadDevice(path string, role Role) (Device, error) {
 	var d Device
 	if err := load(path, &d, &d.Version); err != nil {
 		return d, err
+	}
+	if d.Role != role {
+		return d, fmt.Errorf("%s: its role is %q, but this needs a %s's settings", path, d.Role, role)
 	}
 	if d.Key.Station == 0 || len(d.Controllers) == 0 {
 		return d, fmt.Errorf("%s: key and controllers are required", path)

@@ -88,7 +88,7 @@ func (f *Folder) Rewind() error {
 
 func (f *Folder) writeMeters() error {
 	for i := range f.Plan.Stations {
-		settings := config.Device{Version: config.Version, Station: f.Plan.Scenario.Stations[i].Name,
+		settings := config.Device{Version: config.Version, Role: config.MeterRole, Station: f.Plan.Scenario.Stations[i].Name,
 			Key: f.Plan.Secret.MeterKey(plan.ID(i)), Controllers: f.Plan.MeterTargets(i)}
 		if err := config.Save(f.meterConfig(i), settings); err != nil {
 			return err
