@@ -42,9 +42,10 @@ only 5% of top rungs change in an epoch: it must also renew whenever a limit is 
   That about halves a grant without the relay knowing its format.
 - **The relay's word on time is not trusted.** It holds a report for up to 25 ms and says so. The blind estimator uses
   that; the clock bound does not, or a faulty relay could lengthen leases.
-- **There is no health protocol.** Controllers answer the way that the newest report came, and by the relay if it came
+- **Controllers keep no record of a relay's health.** They answer the way that the newest report came, and by the relay if it came
   both ways. A camera in doubt sends both ways. We first sketched "go direct when starved". That has a trap: an
-  overloaded controller starves cameras, which go direct and overload it more.
+  overloaded controller starves cameras, which go direct and overload it more. A paused leader still sprang it, so a
+  camera now pings its relay first; see [failure-detection.md](failure-detection.md).
 
 ## What went wrong
 

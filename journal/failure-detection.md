@@ -55,3 +55,18 @@ it was 0 in three runs and 348 ms in one, in which all 90 requests were refused.
 within 2 ms. The pattern across stations fits a stall of the one disk that all nodes shared, but the run kept no sync
 times, so that is not proven; nodes now log a slow sync. Two thousand virtual failovers on stalling nodes showed no
 such case. `tidewater` with 20 ms added to every sync held no election.
+
+Later, on a quiet machine, a paused leader cost a lapse of 112 to 174 ms, against a limit of 150. We suspected the
+timeout and the first drafts of 23 stations. Logs showed the first entries applied 29 to 64 ms after the silence was
+noticed, in good time; the cameras' records showed those grants arriving up to 140 ms later. At 215 ms without a grant,
+all 11,500 cameras had reported directly to three nodes at once, in case their relay was dead. A killed leader is replaced
+before that, and virtual time has no queue for it, so neither had shown it.
+
+Simply putting the direct reports off by 150 ms gave 0 to 29 ms, but would leave a dead relay unnoticed until the top
+rungs had ended. A camera now pings its relay first, and holds back only if it answers (`8cf76ec`). Five alternating runs
+of `failover` cut to 14 s, leader paused at 12 s, on 32 otherwise idle cores:
+
+| | Longest lapse | Slowest answer |
+| --- | --: | --: |
+| Before | 145 to 300 ms, median 189 | 240 to 350 ms |
+| After | 0 to 6 ms, median 4 | 42 to 154 ms |
