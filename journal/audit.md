@@ -56,6 +56,8 @@ held several.
   rightly waited for the third node, so the forgetful node now counts as out of order until that returns.
 - It called `tidegate wait` after each fault, which takes 15 s after a restart. It now calls it once, and strikes
   again after 4.3 s, ready or not.
+- Two of eight seeds failed for too little history to judge. The limit stayed. The judge had excused seconds without a
+  majority, and a cut-off node's own record, and now demands both.
 - Eight runs at once, at a load average over 100 on 32 cores, failed on time limits alone: answers took up to 591 ms,
   and incidents ended up to a second late, probably since the ledger clock loses time at each change of leader. Sums,
   rates, sequence numbers and confirmed changes still held. A run takes about four cores.

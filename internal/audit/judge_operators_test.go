@@ -178,8 +178,9 @@ func judgeHistory(v *verdicts, l timeline, o *operators) {
 			t, gap := second.Time.Sub(origin), second.Why == "no_record"
 			survivor, loss, outage := false, false, true
 			for node := range l {
-				survivor = survivor || l.sound(node, t-connectedFor, t+time.Second) && l.majority(t, t) && !l.meets(node, t, read.answered, died) &&
-					l.sound(node, read.sent-time.Second, read.answered) && l.sound(read.node, read.sent-time.Second, read.answered)
+				saw := l.sound(node, t-time.Second, t+time.Second) && !l.meets(node, t-connectedFor, read.answered, died)
+				inReach := l.sound(node, read.sent-time.Second, read.answered) && l.sound(read.node, read.sent-time.Second, read.answered)
+				survivor = survivor || saw && (inReach || node == read.node)
 				loss = loss || l.meets(node, t, read.sent, died)
 				outage = outage && l.meets(node, t, t, func(s *setback) bool { return s.dead && s.from+answerWithin < t && s.to > t+time.Second })
 			}
