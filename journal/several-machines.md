@@ -60,7 +60,7 @@ easier than the failed run, as its "before" column shows, and its lag makes its 
 
 | Three nodes | Cores for 10,000 cameras | MB for 1,000 cameras |
 | --- | --: | --: |
-| 11,500 cameras, no kill (f595ae1) | 0.65 | 37 |
+| 11,500 cameras (f595ae1; this one with no kill, and syncs 20 ms slower from 45 s) | 0.65 | 37 |
 | 23,000 | 0.56 | 31 |
 | 34,500 | 0.54 | 28 |
 | 46,000 | 0.59 | 26 |
