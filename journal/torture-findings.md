@@ -52,6 +52,19 @@ all where Raft's own argument stops: lost disks and recovery.
 - The checker raised a false alarm in 2 of 10,000. A recovery from an older log turns the ledger clock back, and the
   checker had forgotten the estimates of that time.
 
+## The last campaigns
+
+`tidegate torture --seeds 20000` was run twice, and reached all 324 possible overlaps of two kinds each time. At 783ceee
+every seed passed. At b0e5e11, after changes that gave the seeds other histories, no promise broke, but three failed:
+
+- **6938 is an open bug.** All nodes restarted 0.1 s after a node was removed from the directory's group, before the
+  others had stored that the removal was committed. They wait for that node's answer, which never comes, since it has
+  closed its replica. Stations keep granting, but the directory takes no change, and its status asks for `recover`. A
+  likely fix is that a node answers for a group of which it has no replica, as a wiped one does.
+- **4003 and 13089** are reported as stuck at the floors. Their links were full until 38 s, and fell to the floors only in
+  the run's last quarter second, just after the estimate had overshot. The demand looks at the last grant alone, and should look
+  at a stretch of time. It was left as it is, since there was no time to run a changed one over all the seeds.
+
 ## What it does not reach
 
 Messages between nodes are lost or prompt, never slow. A virtual node pauses between calls, or before a grant, but not in
