@@ -227,3 +227,15 @@ func TestRequestOfAnUnprovenBootIsStillAnswered(t *testing.T) {
 		t.Errorf("refusals %v, and a grant for boot %d", c.refusals, c.newest().Boot)
 	}
 }
+
+func TestNewLeaderGetsTimeToSettleBeforeAClaim(t *testing.T) {
+	r := newRig(4, 8000)
+	r.elect(1)
+	r.run(200 * ms)
+	r.replicas[1].deaf = true
+	r.ask(r.cameras[0])
+	r.run(500 * ms)
+	if claims := r.replicas[2].claims; claims > 0 {
+		t.Errorf("%d claims", claims)
+	}
+}

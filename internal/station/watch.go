@@ -15,6 +15,8 @@ const (
 	serveWithin = 300 * time.Millisecond
 	// commitWithin is how long a working leader may take to commit a request.
 	commitWithin = 170 * time.Millisecond
+	// settleWithin is how long a new leader may be slower than that, since it has every camera to catch up on.
+	settleWithin = 1500 * time.Millisecond
 	claimEvery   = time.Second
 	// warmUp is how long a replica needs to learn the curves about as well as its peers have.
 	warmUp = 15 * time.Second
@@ -92,7 +94,7 @@ func (s *Station) watchRequests(now time.Duration) time.Duration {
 	if s.leading || len(s.waiting) == 0 || slices.ContainsFunc(s.waiting, s.committed) {
 		return actor.Never
 	}
-	due := max(s.waiting[0].request.asked, s.watch.steadySince) + commitWithin
+	due := max(s.waiting[0].request.asked+commitWithin, s.watch.steadySince+settleWithin)
 	if now < due {
 		return due
 	}
