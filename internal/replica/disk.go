@@ -41,6 +41,8 @@ type groupDisk struct {
 	spareBytes      int    // until the next snapshot
 	index, commit   uint64
 	held, syncing   []*pb.Message // sent once the next write, and the running one, is synced
+	leavers         []NodeID      // removed, by entries that the disk does not yet know to be committed
+	leaversWriting  int           // how many of them the running write covers
 }
 
 // Synced ends the running Config.Write.
@@ -141,7 +143,7 @@ func (g *group) nextRecord() store.Record {
 	data := seal(mustEncode(&r))
 	d.records, d.index, d.commit = r.Number+1, log.last().Index, log.commit
 	d.spareBytes -= len(data)
-	d.queued, d.writing = false, true
+	d.queued, d.writing, d.leaversWriting = false, true, len(d.leavers)
 	d.syncing, d.held = d.held, d.syncing
 	return store.Record{Group: g.id, Reset: r.Number == 0, Data: data}
 }
@@ -159,6 +161,7 @@ func (g *group) synced(err error) {
 	}
 	clear(d.syncing)
 	d.syncing = d.syncing[:0]
+	g.dismissLeavers()
 	g.drain()
 	if !d.named {
 		d.named = true

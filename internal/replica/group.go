@@ -214,8 +214,9 @@ func (g *group) apply(entry *pb.Entry) {
 		}
 		g.log.members = g.raft.ApplyConfChange(change)
 		g.host.peersStale, g.lead.choresAt = true, 0
-		if g.state == raft.StateLeader && change.GetType() == pb.ConfChangeRemoveNode && change.GetNodeId() != g.member {
-			g.sendStanding(nodeOf(change.GetNodeId()), false) // so that it closes its replica
+		if change.GetType() == pb.ConfChangeRemoveNode && change.GetNodeId() != g.member {
+			g.disk.leavers = append(g.disk.leavers, nodeOf(change.GetNodeId()))
+			g.save()
 		}
 	case len(entry.GetData()) > 0:
 		g.machine.Apply(g.host.now, g.log.at(entry.GetIndex()).seq(), entry.GetData())

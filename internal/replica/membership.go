@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
@@ -78,6 +79,19 @@ func (g *group) admission(node NodeID) (pb.ConfChangeType, uint64) {
 		return pb.ConfChangeAddNode, member
 	}
 	return 0, 0
+}
+
+// dismissLeavers tells removed nodes to close their replicas, now that this disk no longer names them. Any sooner, a
+// restart of the whole group would leave it waiting for an answer from a replica that is gone.
+func (g *group) dismissLeavers() {
+	d := &g.disk
+	dismissed := d.leavers[:d.leaversWriting]
+	d.leavers, d.leaversWriting = d.leavers[d.leaversWriting:], 0
+	if g.state == raft.StateLeader {
+		for _, node := range dismissed {
+			g.sendStanding(node, false)
+		}
+	}
 }
 
 // canSpare reports whether the group is no weaker without a voter that its placement does not name.

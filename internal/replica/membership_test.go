@@ -74,3 +74,46 @@ func TestKeptValueOutlivesAFullDiskAndARestart(t *testing.T) {
 		t.Fatalf("kept %q", kept)
 	}
 }
+
+// The others wait for every voter that their disks name, and a replica that has left answers nobody.
+func TestGroupSurvivesAPowerCutJustAfterAVoterLeft(t *testing.T) {
+	for _, syncDelay := range []time.Duration{0, 25 * time.Millisecond} {
+		for wait := time.Duration(0); wait < 300*time.Millisecond; wait += 20 * time.Millisecond {
+			c := newCluster(t, 1, 4, 0)
+			c.place(unwitnessedGroup, Placement{Voters: []NodeID{1, 2, 3, 4}})
+			c.run(time.Second)
+			c.idle = true
+			for _, n := range c.nodes {
+				n.syncDelay = syncDelay
+			}
+			c.place(unwitnessedGroup, Placement{Voters: []NodeID{1, 2, 3}})
+			for c.node(4).disk.Size() > 0 && c.now < 3*time.Second {
+				c.run(time.Millisecond)
+			}
+			if c.node(4).disk.Size() > 0 {
+				t.Fatalf("node 4 still has %+v", c.node(4).status(unwitnessedGroup))
+			}
+			c.run(wait)
+			for _, n := range c.nodes {
+				n.restartWith(n.disk)
+			}
+			c.idle = false
+			c.run(2 * time.Second)
+			c.requireServed()
+		}
+	}
+}
+
+func TestVotersComeFromTheReplicaThatHasAppliedMost(t *testing.T) {
+	g := running(t, 3, 1).node(1).host.groupByID[1]
+	last, fewer := g.log.last(), g.voters()[:2]
+	longer := &standing{Last: position{Term: last.Term + 1, Index: last.Index + 2}, Applied: last.Index, Voters: g.voters()}
+	otherEra := &standing{Last: position{Term: last.Term + eraTerms, Index: last.Index}, Applied: last.Index, Voters: g.voters()}
+	informed := &standing{Last: position{Term: last.Term, Index: last.Index + 1}, Applied: last.Index + 1, Voters: fewer}
+	if g.survey.standings = []*standing{informed, longer}; g.best().Last != longer.Last || !slices.Equal(g.best().Voters, fewer) {
+		t.Errorf("a longer log hides a removal: %+v", g.best())
+	}
+	if g.survey.standings = []*standing{informed, otherEra}; len(g.best().Voters) != 3 {
+		t.Errorf("a removal counts in a history that may lack it: %+v", g.best())
+	}
+}

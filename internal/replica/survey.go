@@ -76,6 +76,7 @@ func (g *group) sendStanding(to NodeID, asks bool) {
 	}
 	s := g.standing()
 	s.Asks, s.WantsYou = asks, s.Leads && (g.memberOn(to) != 0 || g.placement.names(to))
+	s.Serves = s.Serves && !slices.Contains(g.disk.leavers, to) // or it would close its replica
 	g.host.send(to, item{group: g.id, standing: s}, true)
 }
 
@@ -147,15 +148,27 @@ func (g *group) reconsider() {
 	}
 }
 
-// best is the newest log that this replica has heard of, its own included.
+// best is the newest log that this replica has heard of, its own included, with the newest voters of its era.
 func (g *group) best() standing {
-	best := standing{Member: g.member, Last: g.log.last(), Applied: g.log.applied, Voters: g.voters()}
+	own := standing{Member: g.member, Last: g.log.last(), Applied: g.log.applied, Voters: g.voters()}
+	best := own
 	for _, s := range g.survey.standings {
 		if cmp.Or(s.Last.compare(best.Last), cmp.Compare(s.Applied, best.Applied)) > 0 {
 			best = *s
 		}
 	}
+	best.learnVoters(&own)
+	for _, s := range g.survey.standings {
+		best.learnVoters(s)
+	}
 	return best
+}
+
+// learnVoters takes the voters of a replica that has applied more of the same history, though its log may be shorter.
+func (s *standing) learnVoters(other *standing) {
+	if other.Applied > s.Applied && sameEra(other.Last.Term, s.Last.Term) {
+		s.Applied, s.Voters = other.Applied, other.Voters
+	}
 }
 
 // takesPart reports whether a voter's node is alive, and has not said that the voter is gone or in doubt.
