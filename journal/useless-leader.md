@@ -42,7 +42,7 @@ station what holds it up. A refusal says `no_majority`, `not_committed` (a slow 
 When a majority came back after 6 s, followers made 26 to 68 needless claims on real processes. The new leaders had
 11,500 starved cameras to serve, and took about as long to commit a request as the followers were willing to wait. The rule
 for a deaf leader now applies only once entries have come steadily for 1.5 s. A new leader that reaches no camera is
-still caught by the first rule.
+still caught by the first rule. One run of a similar outage then had no claim.
 
 A refusal was at first sent at a fixed 320 ms. Over a round trip of 148 ms that left time for one datagram, and one of 4,500 random
 scenarios lost it. It is now timed to arrive at 400 ms, and repeated every 15 ms.

@@ -11,7 +11,7 @@ import time
 import gi
 
 gi.require_version("Gst", "1.0")
-from gi.repository import Gst
+from gi.repository import Gst  # noqa: E402
 
 IP_AND_UDP_HEADERS = 28
 

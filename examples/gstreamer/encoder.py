@@ -17,7 +17,7 @@ import gi
 
 gi.require_version("Gst", "1.0")
 gi.require_version("GstVideo", "1.0")
-from gi.repository import Gst, GstVideo
+from gi.repository import Gst, GstVideo  # noqa: E402
 
 FLOOR_KBPS = 300
 
