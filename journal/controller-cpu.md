@@ -3,9 +3,9 @@
 ## The problem
 
 All three of Tidewater's controllers must fit in one core. At `baseline` they used 2.4. Bundling grants through a
-relay (see the entry on delivery) brought that to about 1.0, and a profile then showed something we had not expected:
+relay ([delivery.md](delivery.md)) brought that to about 1.0, and a profile then showed something we had not expected:
 less than half of the time was Tidegate's own work. The rest was threads going to sleep and waking up: the kernel's
-task switch (20% by itself), Go's scheduler (17%) and its monitor thread (11%). Three nodes switched threads 13,500 times a second.
+task switch (20% by itself), Go's scheduler (17%) and its monitor thread (11%). The three nodes switched threads 13,500 times a second.
 
 Each node woke for about 2,700 small datagrams a second, from meters and relays. It synced its log 150 times a
 second, since the stations' epochs fell on five phases and each of three nodes had its own.
