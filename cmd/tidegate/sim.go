@@ -19,14 +19,14 @@ func init() {
 type scenarioChoice struct {
 	Scenario string  `arg:"" help:"A scenario file, or the name of a built-in one."`
 	Seed     *uint64 `placeholder:"N" help:"Use this seed instead of the scenario's."`
-	Cluster  string  `type:"existingdir" xor:"mode" placeholder:"DIR" help:"Load the running cluster for which init wrote this directory, instead of starting one. It must have no other stations."`
 }
 
 // runChoice is what sim and prepare are asked to play.
 type runChoice struct {
 	scenarioChoice
-	Out    string      `required:"" type:"path" placeholder:"DIR" help:"The folder for the records and results. An earlier run's are replaced."`
-	Policy plan.Policy `default:"tidegate" help:"tidegate, or one of its peers: equal, weighted, gcc."`
+	Out     string      `required:"" type:"path" placeholder:"DIR" help:"The folder for the records and results. An earlier run's are replaced."`
+	Cluster string      `type:"existingdir" xor:"mode" placeholder:"DIR" help:"Load the running cluster for which init wrote this directory, instead of starting one. It must have no other stations."`
+	Policy  plan.Policy `default:"tidegate" help:"tidegate, or one of its peers: equal, weighted, gcc."`
 }
 
 func (c *scenarioChoice) load() (*scenario.Scenario, error) {
