@@ -44,17 +44,19 @@ second, and wall clocks stepped by up to an hour. The other four promises held. 
 
 ## What is not shown
 
-No more machines were to be had after those runs. So **the run with outside faults has not been repeated since the fixes,
-and neither `national` nor 115,000 cameras has been run.** These stand-ins ran on one quiet machine of 32 cores:
+No more machines were to be had after those runs, not even five when d0b9776 was ready. So **the run with outside faults
+has not been repeated since the fixes, and neither `national` nor 115,000 cameras has been run.** These stand-ins ran on one
+quiet machine of 32 cores:
 
 | Run | Before (a79d43f) | After (55c6eae) |
 | --- | --- | --- |
 | `tidewater`, two nodes killed and one restarted, 2 cores each, 368 requests just after the election; two seeds | no violation; 1 and 7 refused; 53 and 68 claims | no violation; 1 and 0 refused; 26 and 53 claims |
 | 63,250 cameras on three nodes of 4 cores, the busiest killed, 990 requests; video cut to 0.45 Mbps and 5 frames a second to spare the harness | 1 refused; lapse 595 ms; none unleased; lag 25 ms | none refused; lapse 149 ms; none unleased; lag 17 ms |
 
-The first does not reproduce the violation, so it does not prove the fix. It does show that the needless claims remain: a
-follower waits a fixed 170 ms for a request's commit, and two rounds of a busy leader take about that long. The second is
-easier than the failed run, as its "before" column shows, and its lag makes its timings unreliable.
+The first does not reproduce the violation, so it does not prove the fix. It does show that needless claims remained: a
+follower waited a fixed 170 ms for a request's commit, and two rounds of a busy leader take about that long. Since d0b9776 a
+new leader [gets time to settle](useless-leader.md#a-new-leader-is-slow-not-deaf), which is also untried on several machines.
+The second is easier than the failed run, as its "before" column shows, and its lag makes its timings unreliable.
 
 ## Growth
 
