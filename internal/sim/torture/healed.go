@@ -20,6 +20,8 @@ type ending struct {
 	rate   int32                    // of its last grant
 }
 
+func (c *ending) aboveFloor() bool { return !c.muted && c.rate > int32(lease.Floor) }
+
 // demandHealing demands that every camera that is not muted is leased again, and that no station is stuck at its floors.
 func (g *game) demandHealing(records fs.FS) error {
 	run, err := record.Open(records)
@@ -27,7 +29,8 @@ func (g *game) demandHealing(records fs.FS) error {
 		return err
 	}
 	for _, station := range run.Stations {
-		cameras, err := endings(run, station)
+		var floors floorWatch
+		cameras, err := endings(run, station, &floors)
 		if err != nil {
 			return err
 		}
@@ -36,9 +39,8 @@ func (g *game) demandHealing(records fs.FS) error {
 				g.fail("%s did not heal: camera %d got no lease in the second after %s", station.Name, at+1, from)
 			}
 		}
-		if !slices.ContainsFunc(cameras, func(c ending) bool { return !c.muted && c.rate > int32(lease.Floor) }) &&
-			g.floorsFitTwice(station) {
-			g.fail("%s did not heal: every camera is still at the floor", station.Name)
+		if floors.stuck(g.Plan.End()) && g.floorsFitTwice(station) {
+			g.fail("%s did not heal: every camera is left at the floor", station.Name)
 		}
 	}
 	return nil
@@ -57,16 +59,23 @@ func (g *game) floorsFitTwice(station record.Station) bool {
 	return mbps >= 2*lease.Floor.Mbps()*float64(cameras)
 }
 
-func endings(run *record.Run, station record.Station) ([]ending, error) {
+func endings(run *record.Run, station record.Station, floors *floorWatch) ([]ending, error) {
 	cameras := make([]ending, station.Cameras)
 	logs := slices.DeleteFunc(run.StationLogs(station.ID), func(log *record.Log) bool { return log.Source != record.FromCameras })
 	return cameras, run.Merge(logs, func(_ *record.Log, r record.Record) error {
 		switch r := r.(type) {
+		case *record.Request:
+			floors.askedAt = r.At
 		case *record.Mute:
-			cameras[r.Camera-1].muted = r.Muted
+			camera := &cameras[r.Camera-1]
+			was := camera.aboveFloor()
+			camera.muted = r.Muted
+			floors.note(r.At, was, camera.aboveFloor())
 		case *record.Grant:
 			if camera := &cameras[r.Camera-1]; r.Applied && r.Expiries[0] > r.At {
+				was := camera.aboveFloor()
 				camera.rate = r.Rates[0]
+				floors.note(r.At, was, camera.aboveFloor())
 				for i, from := range healedSeconds {
 					camera.leased[i] = camera.leased[i] || from <= r.At && r.At < from+time.Second
 				}
