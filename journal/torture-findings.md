@@ -16,7 +16,7 @@ and asking what it missed.
 | "a wiped node votes" | Not caught by 1,000 seeds. It needs a lagging minority, a wipe and a silent majority, in that order, within a lease period. |
 | a fault that sets that trap (`false_majority`) | Caught by 4 of 50. The same fault then found lost inventory changes in the real code. |
 | eight subtler breaks, with slower disks and worst-case clocks as the norm in two seeds of five | Seven caught within 50 seeds. |
-| the eighth: a raise judged by the previous entry alone | It seemed caught, but that seed was failing on a real bug in recovery. Since then only seeds that the unbroken product passes count, and 600 do not catch it. It needs the estimate below the long rungs just after a gap in the entries. It was dropped from the breaks; the ledger's tests catch it, and the checker's own tests have its history. |
+| the eighth: a raise judged by the previous entry alone | It seemed caught, but that seed was failing on a real bug in recovery. Since then only seeds that the unbroken product passes count, and 600 do not catch it. It needs the estimate below the long rungs just after a gap in the entries. It was dropped from the breaks; the ledger's tests catch it, and the checker's own tests have its history. At 089509a one seed of the first 1,000 caught it, which is too few to demand of seeds whose histories shift. |
 
 Coverage of 600 seeds: 96% of the statements of `replica`, 95% of `controller`, 91% of `ledger`.
 
@@ -54,16 +54,33 @@ all where Raft's own argument stops: lost disks and recovery.
 
 ## The last campaigns
 
-`tidegate torture --seeds 20000` was run twice, and reached all 324 possible overlaps of two kinds each time. At 783ceee
-every seed passed. At b0e5e11, after changes that gave the seeds other histories, no promise broke, but three failed:
+`tidegate torture --seeds 20000` was run three times. Each run reached all 324 possible overlaps of two kinds, and broke
+no promise.
 
-- **6938 is an open bug.** All nodes restarted 0.1 s after a node was removed from the directory's group, before the
-  others had stored that the removal was committed. They wait for that node's answer, which never comes, since it has
-  closed its replica. Stations keep granting, but the directory takes no change, and its status asks for `recover`. A
-  likely fix is that a node answers for a group of which it has no replica, as a wiped one does.
-- **4003 and 13089** are reported as stuck at the floors. Their links were full until 38 s, and fell to the floors only in
-  the run's last quarter second, just after the estimate had overshot. The demand looks at the last grant alone, and should look
-  at a stretch of time. It was left as it is, since there was no time to run a changed one over all the seeds.
+| commit | passed | failed |
+| --- | --- | --- |
+| 783ceee | 20,000 | |
+| b0e5e11, after changes that gave the seeds other histories | 19,997 | 4003, 6938, 13089 |
+| 4983dcd, with the fix for 6938 | 19,998 | 4003, 13089 |
+
+**6938 was a bug.** All nodes restarted 0.1 s after one was removed from the directory's group, before the others had
+stored that the removal was committed. They waited for ever for its answer, but it had closed its replica.
+
+- The first idea was that a node answers for a group that it lacks, as a wiped one does. It was rejected on paper. A
+  removal is no fault, yet it would count as a lost disk: one old disk, a lagging voter and the removed node's empty
+  answer would together revive the earlier membership, beside the present one.
+- Instead the leader dismisses a replica only once its own disk has the removal, and a restarted replica takes the voters
+  from whichever peer of its era has applied most (089509a). If that leader also loses its disk in the same power cut,
+  before any follower has synced, the directory still needs `recover`.
+
+**4003 and 13089 were torture's mistake.** They were reported as stuck at the floors, judged by the last grants alone. The
+first guess, that the estimate had overshot, was half of it. In both, a camera at the floor raised an incident within
+0.3 s of the end. That cuts the others to the floor at once. The overshoot had left more held than the estimate, so the
+camera that asked could not be raised until those leases had expired.
+
+The demand now excuses just that, for a top rung's life and an epoch. In return it fails any longer stretch at the
+floors after 35 s, which the last grants did not show. Seeds 1 to 1,000, 3,001 to 7,000 and 13089 pass it; it has not
+been run over all 20,000.
 
 ## What it does not reach
 
