@@ -54,7 +54,7 @@ all where Raft's own argument stops: lost disks and recovery.
 
 ## The last campaigns
 
-`tidegate torture --seeds 20000` was run three times. Each run reached all 324 possible overlaps of two kinds, and broke
+`tidegate torture --seeds 20000` was run four times. Each run reached all 324 possible overlaps of two kinds, and broke
 no promise.
 
 | commit | passed | failed |
@@ -62,6 +62,7 @@ no promise.
 | 783ceee | 20,000 | |
 | b0e5e11, after changes that gave the seeds other histories | 19,997 | 4003, 6938, 13089 |
 | 4983dcd, with the fix for 6938 | 19,998 | 4003, 13089 |
+| 3375730, with the corrected demand on the floors | 20,000 | |
 
 **6938 was a bug.** All nodes restarted 0.1 s after one was removed from the directory's group, before the others had
 stored that the removal was committed. They waited for ever for its answer, but it had closed its replica.
@@ -79,8 +80,7 @@ first guess, that the estimate had overshot, was half of it. In both, a camera a
 camera that asked could not be raised until those leases had expired.
 
 The demand now excuses just that, for a top rung's life and an epoch. In return it fails any longer stretch at the
-floors after 35 s, which the last grants did not show. Seeds 1 to 1,000, 3,001 to 7,000 and 13089 pass it; it has not
-been run over all 20,000.
+floors after 35 s, which the last grants did not show.
 
 ## What it does not reach
 
