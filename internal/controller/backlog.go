@@ -37,7 +37,7 @@ func (b *backlog) addDatagram(now time.Duration, from wire.Route, held time.Dura
 func (b *backlog) feed(s *station.Station) {
 	for i := range b.inputs {
 		if in := &b.inputs[i]; in.seq == (lease.Seq{}) {
-			s.ReceiveHeld(in.at, in.from, in.held, in.data)
+			s.Receive(in.at, in.from, in.held, in.data)
 		} else {
 			s.Apply(in.at, in.seq, in.data)
 		}

@@ -34,7 +34,7 @@ func (r *rig) runOnLink(link lease.Rate, d time.Duration, each func()) {
 				Run: 1, At: r.now, Capacity: link, Want: link, Sent: sent, Delivered: min(sent, link), Swamped: sent > link,
 			}
 			for _, replica := range r.replicas {
-				replica.Receive(r.now, wire.Route{}, wire.AppendMeter(nil, &key, report.Append(nil)))
+				replica.Receive(r.now, wire.Route{}, 0, wire.AppendMeter(nil, &key, report.Append(nil)))
 			}
 			r.run(10 * ms)
 		}

@@ -113,7 +113,7 @@ func (r *rig) sendReport(c *rigCamera) {
 		c.report.Echo = c.echoes[replica]
 		c.lastReport = c.report.Append(nil, &c.key)
 		if !replica.deaf {
-			replica.Receive(r.now, wire.Route{Addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(c.key.Camera))}, c.lastReport)
+			replica.Receive(r.now, wire.Route{Addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(c.key.Camera))}, 0, c.lastReport)
 		}
 	}
 }

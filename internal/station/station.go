@@ -105,12 +105,8 @@ func New(config Config) *Station {
 }
 
 // Receive takes a datagram from a camera or the meter. One that is not authentic changes nothing.
-func (s *Station) Receive(now time.Duration, from wire.Route, datagram []byte) {
-	s.ReceiveHeld(now, from, 0, datagram)
-}
-
-// ReceiveHeld is Receive for a datagram that a relay says it kept for a time. No lease depends on that word.
-func (s *Station) ReceiveHeld(now time.Duration, from wire.Route, held time.Duration, datagram []byte) {
+// Held is how long a relay says that it kept it; no lease depends on that word.
+func (s *Station) Receive(now time.Duration, from wire.Route, held time.Duration, datagram []byte) {
 	header, err := wire.Peek(datagram)
 	switch {
 	case err != nil:

@@ -51,7 +51,7 @@ func TestReplayFromAnEarlierBootChangesNothing(t *testing.T) {
 	c.report.Boot = 2
 	for range 100 {
 		for _, replica := range r.replicas {
-			replica.Receive(r.now, wire.Route{}, old)
+			replica.Receive(r.now, wire.Route{}, 0, old)
 		}
 		r.run(10 * ms)
 	}
