@@ -150,6 +150,7 @@ func (j *judges) visitForControllers(log *record.Log, r record.Record) {
 		j.incidents.grant(r, j.ledger.received(r))
 	case *record.Entry:
 		j.ledger.entry(log, r)
+		j.replicas.entry(r)
 	case *record.Takeover:
 		j.ledger.takeover(log, r)
 	case *record.Replicas:

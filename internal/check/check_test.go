@@ -188,6 +188,32 @@ func TestIncident(t *testing.T) {
 			}
 		}
 	}
+	moving := func(ask func(*story), states ...record.Node) func(*story) {
+		return func(s *story) {
+			nodes(ask, states...)(s)
+			s.move("n1 n2 n4", "n1 n2 n3")
+		}
+	}
+	over := func(ask func(*story), path record.Path) func(*story) {
+		return func(s *story) {
+			ask(s)
+			path.At = 9500 * ms
+			s.paths = []record.Record{&path}
+		}
+	}
+	wiped := func(name string, at time.Duration) record.Node {
+		return record.Node{At: at, Name: name, Running: true, LostDisk: true}
+	}
+	// recovered wipes every node, and has the station grant for a while from 5 s on.
+	recovered := func(ask func(*story), granting time.Duration) func(*story) {
+		return func(s *story) {
+			nodes(ask, wiped("n1", time.Second), wiped("n2", time.Second), wiped("n3", time.Second))(s)
+			for at := 100 * ms; at <= granting; at += 100 * ms {
+				s.commit(5000*ms+at, 10000, 4000, 4000)
+			}
+		}
+	}
+	spare := record.Node{Name: "n4", Running: true}
 	dead, broken := record.Node{At: time.Second, Name: "n1"}, breaks(check.Incident)
 	verdicts{
 		"granted":                    {tell: func(s *story) { granted(s) }},
@@ -210,9 +236,26 @@ func TestIncident(t *testing.T) {
 			granted(s)
 			s.camera(&record.Answer{At: 5400 * ms, Camera: 1, ID: 1, Outcome: record.RefusedByAgent})
 		}, broken},
-		"unheard by a majority":           {nodes(unheard, dead), broken},
-		"unheard with no majority":        {tell: nodes(unheard, dead, record.Node{At: 9100 * ms, Name: "n2", Running: true, CutFromCameras: true})},
-		"unheard while the station moves": {tell: func(s *story) { unheard(s); s.move("n1 n2 n4", "n1 n2 n3") }},
+		"unheard by a majority":                                  {nodes(unheard, dead), broken},
+		"unheard with no majority":                               {tell: nodes(unheard, dead, record.Node{At: 9100 * ms, Name: "n2", Running: true, CutFromCameras: true})},
+		"unheard while the station moves":                        {moving(unheard, dead, spare), broken},
+		"unheard in a move that lacks a majority of some voters": {tell: moving(unheard, dead)},
+		"no leader while the station moves":                      {moving(leaderless, spare), broken},
+		"no majority while the station moves":                    {moving(isolated, spare), broken},
+		"no majority, with the new node down":                    {tell: moving(isolated)},
+		"unheard by a member and a wiped node":                   {nodes(unheard, dead, wiped("n2", 8000*ms)), broken},
+		"unheard by wiped nodes alone":                           {tell: nodes(unheard, dead, wiped("n2", 8000*ms), wiped("n3", 8000*ms))},
+		"unheard after a recovery":                               {recovered(unheard, 4000*ms), broken},
+		"unheard too soon after a recovery":                      {tell: recovered(unheard, 3900*ms)},
+		"unheard at a fifth lost":                                {tell: over(unheard, record.Path{LostPermille: 200})},
+		"unheard with less lost":                                 {over(unheard, record.Path{LostPermille: 199}), broken},
+		"no leader, heard over a bad path":                       {over(leaderless, record.Path{RoundTrip: 200 * ms, LostPermille: 500}), broken},
+		"no majority, heard over a bad path":                     {over(isolated, record.Path{RoundTrip: 200 * ms}), broken},
+		"no leader, said earlier by a young majority": {tell: over(nodes(leaderless, dead, record.Node{At: 2000 * ms, Name: "n2"},
+			record.Node{At: 5001 * ms, Name: "n2", Running: true}), record.Path{RoundTrip: 200 * ms})},
+		"no majority once a wiped node has rejoined":     {nodes(isolated, wiped("n2", 5000*ms)), broken},
+		"no majority before it has":                      {tell: nodes(isolated, wiped("n2", 5001*ms))},
+		"no leader as soon as a wiped node has rejoined": {nodes(leaderless, wiped("n2", 4000*ms), record.Node{At: 8500 * ms, Name: "n1"}), broken},
 		"unheard by the station's new nodes": {func(s *story) {
 			nodes(unheard, dead, record.Node{At: time.Second, Name: "n3"}, record.Node{Name: "n4", Running: true})(s)
 			s.move("n1 n2 n4", "n1 n2 n4")

@@ -133,16 +133,17 @@ func (j *incidentJudge) path(r *record.Path) {
 func (j *incidentJudge) finish(replicas *group) {
 	for _, q := range j.refusals {
 		waited := span{q.at, q.answer.At}
-		if j.muted[q.camera].touches(waited) || j.frozen[q.camera].touches(waited) || j.badPath.touches(waited) {
-			continue
+		inReach := !j.muted[q.camera].touches(waited) && !j.frozen[q.camera].touches(waited) && !j.badPath.touches(waited)
+		since := waited.to - settleTime
+		if !inReach { // the refusal may have left long before it arrived
+			since = waited.from - settleTime
 		}
-		settled := span{waited.to - settleTime, waited.to}
 		switch answer := q.answer; {
-		case answer.Outcome != record.Refused && replicas.reachable(waited):
+		case answer.Outcome != record.Refused && inReach && replicas.answering(waited):
 			j.breach(q.at, "no controller answered camera %d's request %d, though a majority was in reach", q.camera, q.id)
-		case answer.Reason == record.NoLeader && replicas.reachable(settled):
+		case answer.Reason == record.NoLeader && replicas.settled(since, waited):
 			j.breach(q.at, "camera %d's request %d got no_leader from a majority that had been connected for %s", q.camera, q.id, settleTime)
-		case answer.Reason == record.NoMajority && replicas.whole(settled):
+		case answer.Reason == record.NoMajority && replicas.whole(since, waited):
 			j.breach(q.at, "camera %d's request %d got no_majority from replicas that had all been connected for %s", q.camera, q.id, settleTime)
 		}
 	}
