@@ -1,6 +1,7 @@
 package capacity_test
 
 import (
+	"flag"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -32,14 +33,14 @@ func TestASteadyLinkIsKeptFull(t *testing.T) {
 		rig
 		used, queue float64
 	}{
-		"plain":           {rig{}, 0.997, 0.010},
-		"15 ms of jitter": {rig{jitter: 0.015}, 0.98, 0.050},
-		"100 ms away":     {rig{rtt: 0.100}, 0.995, 0.015},
-		"five cameras":    {rig{cameras: 5, max: 10, capacity: always(6)}, 0.99, 0.025},
-		"cross traffic":   {rig{cross: always(50)}, 0.99, 0.030},
-		"fast clocks":     {rig{drift: 0.001}, 0.99, 0.030},
-		"slow clocks":     {rig{drift: -0.001}, 0.98, 0.020},
-		"random loss":     {rig{loss: 0.03}, 0.98, 0.015},
+		"plain":           {rig{}, 0.999, 0.010},
+		"15 ms of jitter": {rig{jitter: 0.015}, 0.99, 0.050},
+		"100 ms away":     {rig{rtt: 0.100}, 0.998, 0.015},
+		"five cameras":    {rig{cameras: 5, max: 10, capacity: always(6)}, 0.997, 0.020},
+		"cross traffic":   {rig{cross: always(50)}, 0.995, 0.020},
+		"fast clocks":     {rig{drift: 0.001}, 0.995, 0.020},
+		"slow clocks":     {rig{drift: -0.001}, 0.985, 0.012},
+		"random loss":     {rig{loss: 0.03}, 0.995, 0.012},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c.seconds = 30
@@ -50,28 +51,28 @@ func TestASteadyLinkIsKeptFull(t *testing.T) {
 
 func TestASuddenDropIsRiddenAndTheReturnIsFound(t *testing.T) {
 	withEachClock(t, rig{seconds: 14, capacity: steps(120, 6, 72, 10, 120)}, func(t *testing.T, tr trace) {
-		tr.between(6, 10).fills(t, 0.99, 0.040)
-		tr.between(6.5, 10).fills(t, 0.99, 0.012)
-		tr.between(11, 14).fills(t, 0.98, 0.040)
+		tr.between(6, 10).fills(t, 0.995, 0.040)
+		tr.between(6.5, 10).fills(t, 0.995, 0.012)
+		tr.between(11, 14).fills(t, 0.995, 0.012)
 	})
 }
 
 func TestCrossTrafficComesAndGoes(t *testing.T) {
 	withEachClock(t, rig{seconds: 14, cross: steps(0, 6, 50, 10, 0)}, func(t *testing.T, tr trace) {
-		tr.between(6, 10).fills(t, 0.97, 0.040)
-		tr.between(11, 14).fills(t, 0.98, 0.040)
+		tr.between(6, 10).fills(t, 0.99, 0.040)
+		tr.between(11, 14).fills(t, 0.99, 0.012)
 	})
 }
 
 func TestAStationWithAFifthOfTheWireKeepsItsQueueShort(t *testing.T) {
 	r := rig{seconds: 24, cameras: 40, max: 150, capacity: always(150), cross: steps(100, 10, 120, 18, 100)}
-	withEachClock(t, r, func(t *testing.T, tr trace) { tr.between(5, 24).fills(t, 0.9, 0.070) })
+	withEachClock(t, r, func(t *testing.T, tr trace) { tr.between(5, 24).fills(t, 0.98, 0.055) })
 }
 
 func TestASlowFallIsNotTakenForAFalseQueue(t *testing.T) {
 	falling := func(t float64) float64 { return 140 - 8*max(t-5, 0) }
 	withEachClock(t, rig{seconds: 15, capacity: falling}, func(t *testing.T, tr trace) {
-		tr.between(5, 15).fills(t, 0.98, 0.060)
+		tr.between(5, 15).fills(t, 0.995, 0.020)
 	})
 }
 
@@ -83,15 +84,15 @@ func TestALongQuietSpellDoesNotInflateTheEstimate(t *testing.T) {
 				t.Fatalf("at %.1f s the estimate is %v, unproven", m.at, m.advice.Estimate)
 			}
 		}
-		tr.between(600, 604).fills(t, 0.7, 0.050)
-		tr.between(602, 604).fills(t, 0.97, 0.050)
+		tr.between(600, 604).fills(t, 0.87, 0.020)
+		tr.between(602, 604).fills(t, 0.99, 0.012)
 	})
 }
 
 func TestAnOutageIsForgottenWithinTwoSeconds(t *testing.T) {
 	withEachClock(t, rig{seconds: 12, capacity: steps(120, 6, 0, 7, 120)}, func(t *testing.T, tr trace) {
-		tr.between(8, 8.5).fills(t, 0.85, 0.040)
-		tr.between(9, 12).fills(t, 0.98, 0.020)
+		tr.between(8, 8.5).fills(t, 0.99, 0.012)
+		tr.between(9, 12).fills(t, 0.995, 0.012)
 	})
 }
 
@@ -104,8 +105,8 @@ func TestDelayThatIsNotAQueueStartsNoSpiral(t *testing.T) {
 	} {
 		t.Run(name+" on a full link", func(t *testing.T) {
 			withEachClock(t, rig{seconds: 14, delay: delay}, func(t *testing.T, tr trace) {
-				tr.between(5, 9).fills(t, 0.85, 0.060)
-				tr.between(9, 14).fills(t, 0.98, 0.020)
+				tr.between(5, 9).fills(t, 0.85, 0.030)
+				tr.between(9, 14).fills(t, 0.995, 0.012)
 			})
 		})
 		t.Run(name+" on a link that is not full", func(t *testing.T) {
@@ -140,15 +141,15 @@ func TestCamerasPauseOnlyWhileTheFloorsDoNotFit(t *testing.T) {
 		if short := tr.between(8, 12); short.used() < 0.98 || short.peakQueue() > 0.030 || tr.dropped() > 0 {
 			t.Errorf("used %.3f, and dropped %d:%v", short.used(), tr.dropped(), tr.between(7, 12))
 		}
-		tr.between(13.5, 16).fills(t, 0.98, 0.040)
+		tr.between(13.5, 16).fills(t, 0.99, 0.015)
 	})
 }
 
 func TestDeadCamerasFloorsDoNotHoldTheRestDown(t *testing.T) {
 	r := rig{seconds: 20, cameras: 20, dead: 40, max: 60, capacity: steps(30, 6, 3, 10, 30)}
 	withEachClock(t, r, func(t *testing.T, tr trace) {
-		tr.between(4, 5.9).fills(t, 0.95, 0.020)
-		tr.between(15, 20).fills(t, 0.97, 0.030)
+		tr.between(4, 5.9).fills(t, 0.99, 0.015)
+		tr.between(15, 20).fills(t, 0.99, 0.015)
 	})
 }
 
@@ -157,10 +158,10 @@ func TestCamerasReportsStandInForADeadMeter(t *testing.T) {
 	if !tr[int(6/tick)].advice.MeterSilent || tr[int(21/tick)].advice.MeterSilent {
 		t.Error("the advice does not say when the meter is silent")
 	}
-	tr.between(5, 8).fills(t, 0.93, 0.030)
-	tr.between(8, 12).fills(t, 0.88, 0.150)
-	tr.between(16, 20).fills(t, 0.93, 0.040)
-	tr.between(21, 24).fills(t, 0.98, 0.020)
+	tr.between(5, 8).fills(t, 0.985, 0.030)
+	tr.between(8, 12).fills(t, 0.98, 0.090)
+	tr.between(16, 20).fills(t, 0.99, 0.020)
+	tr.between(21, 24).fills(t, 0.995, 0.012)
 }
 
 func TestAQuietLinkCostsFewReports(t *testing.T) {
@@ -196,14 +197,19 @@ func mishap(random *rand.Rand) rig {
 	}
 }
 
+var mishaps = flag.Uint64("mishaps", 150, "how many seeds of random trouble to play")
+
 func TestNoTroubleLeavesTheLinkIdleOrSwamped(t *testing.T) {
-	for seed := range uint64(150) {
+	for seed := range *mishaps {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := mishap(rand.New(rand.NewPCG(seed, 0)))
 			tr := r.run(t)
-			if late := tr.between(19, 24); late.used() < 0.9 || late.used() > 1.03 || late.paused() {
-				t.Errorf("used %.3f, paused %t, of %+v:%v", late.used(), late.paused(), r, tr.between(12, 24))
+			// A full buffer that neither grows nor drains uses exactly the link, so only the queue shows it.
+			late := tr.between(19, 24)
+			if late.used() < 0.93 || late.used() > 1.01 || late.peakQueue() > 0.040+4*r.jitter || late.paused() {
+				t.Errorf("used %.3f, peak queue %.3f s, paused %t, of %+v:%v",
+					late.used(), late.peakQueue(), late.paused(), r, tr.between(12, 24))
 			}
 		})
 	}
