@@ -49,9 +49,9 @@ station of each kind, without events. **Generated** is the mean over the 104 of 
 ## What failed
 
 The closed-loop test in `internal/capacity` draws ten seconds of random trouble (drops, cross traffic, steps of delay, a
-blind meter, drifting and coarse clocks) and demands 90% of the link five seconds later. An estimator that scored well
-on every shipped scenario failed about 100 of its first 1,500 seeds. The final one passes the first 3,000; versions in between
-failed up to 5 of 4,000, mostly by recovering too slowly, so expect rare ones still.
+blind meter, drifting and coarse clocks) and demands 93% of the link and a short queue five seconds later. An estimator
+that scored well on every shipped scenario failed about 100 of its first 1,500 seeds, when the test asked only for 90%. The
+present one still fails 11 of 12,000; see [rare slow recoveries](#rare-slow-recoveries).
 
 | what we believed | what happened | now |
 | --- | --- | --- |
@@ -64,6 +64,21 @@ failed up to 5 of 4,000, mostly by recovering too slowly, so expect rare ones st
 | Two equal spacings in a row are the wire's speed. | With half the link in others' use, most have a packet between them. The speed flickered by a factor of two, and the cross scenario lost 3.8%. | The narrowest of each eight, if it repeats. |
 | Arrivals should be corrected for the share that a growing queue wins from cross traffic (`cc01496`). | The formula is right, but multiplies the speed's error by the others' share. With 90% cross traffic it lost 1.1 to 3.0%. | Plain feedback, and no use of the speed above 60%: 0.2 to 0.4%. |
 | Only a fast-growing queue justifies pauses. | Floors 5% above the capacity filled 400 ms of queue unnoticed: 10.2% lost, where `weighted` lost 8.1. | Growth through both halves of 80, 300 or 850 ms counts: -0.5%. |
+
+## Rare slow recoveries
+
+`go test ./internal/capacity -run TestNoTrouble -mishaps 12000` fails these seeds; the suite plays the first 150. The link
+is healthy from 14 s on, so they are faults of the estimator, not of the test. The nine that were played on all recovered.
+
+| seeds | what happens | over by |
+| --- | --- | --- |
+| 3366, 4887, 9109, 9251, 9317 | After a deep overload, all but one or two cameras stay paused on an empty link. In 4887, 2% of it is used for 8 s, while the tracker sees a queue of 20 to 29 ms that is not there. | 21 to 24 s |
+| 4391, 8065, 9641 | Five to nine cameras use 67 to 90% of the link. The tracker sees 9 to 16 ms of queue, and apparently takes it for its target, so does not probe. | 27 s |
+| 2765 | A full buffer passes for the base delay. The queue takes 11 s to fall from 570 ms, while the tracker mostly sees none. | 25 s |
+| 6072, 7716 | Near misses: 90 to 93% used, and 109 ms of queue under 15 ms of jitter. | not played on |
+
+The fixed tests' limits lie a little beyond the worst of 24 seeds of the rig's own dice. They are far stricter than the
+design, so that they notice a change. The exception is the 40 ms for a sudden drop, which is the goal itself: the worst is 39.9.
 
 ## A silent meter
 

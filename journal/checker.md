@@ -35,8 +35,8 @@ state, the host each mute, and the link its round trip every 50 ms. Three readin
 
 | question | reading | why |
 | --- | --- | --- |
-| Does random loss excuse a timeout? | Only from 20% loss. | Below that, the repeats to several replicas make a miss very unlikely. Torture loses up to 5%, and reorders more, with no false alarm. |
-| Is a wiped node a replica? | After 4 s with a majority whose disks work. | It rejoins under a new id, and the design forbids it to count sooner. |
+| Does random loss excuse a timeout? | Only from 20% loss. | Any loss can eat every repeat, so some limit is needed. With two replicas left, slow disks and round trips of 80 or 130 ms, none of 80,000 requests timed out at 19% loss, and 2 at 29%. |
+| Is a wiped node a replica? | After 4 s with a majority whose disks work. | It rejoins under a new id, and the design forbids it to vote sooner. A refusal takes no vote, so against a timeout it counts at once, beside one member. |
 | Does a slow disk excuse `no_leader`? | No. | See below. |
 
 The first checker excused `no_leader` when a disk took 150 ms or more. Torture then failed 2 of 4,200 seeds with disks
@@ -45,6 +45,25 @@ system changed instead: an election takes two syncs, and a replica names the rea
 disks and `no_majority` when it is the one cut off. The excuse was then removed altogether, which failed 19 of 3,000
 seeds and led to more fixes (see [what torture found](torture-findings.md)). A new reason is also a new way to dodge the
 promise, so `no_majority` is a violation when all replicas were connected.
+
+## Exemptions that were too wide
+
+A review listed every refusal in 3,000 torture seeds (48,050 requests) with the exemption that covered it.
+
+| exemption | what rested on it alone | now |
+| --- | --- | --- |
+| a round trip of 150 ms | 129 timeouts, all with a round trip of 250 ms or more at some point | kept, as the design has it |
+| a fifth lost | nothing | kept; see the table above |
+| either, or a mute, for `no_leader` and `no_majority` | nothing | removed: those reasons are about the replicas, not the camera |
+| a lost disk | 159 timeouts and 168 `no_majority`, all after a majority's disks were lost | narrowed |
+| a move | 78 refusals came during one, each with a majority missing or a replica out of touch | narrowed to that |
+
+A lost disk was meant to excuse 4 s. It excused 8, since the 4 s of `no_leader` began only when those had passed. After
+`recover` it excused the rest of the run: rejoining took a majority of members, and there were none. About one seed in
+five has a recovery, and there a wrong refusal or a timeout at that station could not fail.
+
+The narrower checker passed 7,999 of 8,000 seeds. In seed 5826, a replica that a move had removed
+1.1 s earlier still answered cameras, and said `no_majority` of a station whose nodes were all connected.
 
 ## Clock error
 
