@@ -38,6 +38,8 @@ type cluster struct {
 	unseen     bool // the world learns of no entry
 	forgiving  bool // a history may lose entries
 	entrySize  int
+	sentBytes  int
+	snapshots  int // that machines have made
 }
 
 // history is what a group's leaders have told the world.
@@ -263,6 +265,7 @@ func (n *testNode) resume() {
 
 func (n *testNode) send(to NodeID, frame []byte) {
 	n.traffic.Write(frame)
+	n.sentBytes += len(frame)
 	if n.cuts[[2]NodeID{n.id, to}] {
 		return
 	}
@@ -334,7 +337,10 @@ func (m *testMachine) descendsFrom(h *history, before chain, seq lease.Seq) bool
 	return seq.Index > h.newest.Index && (!log.holds(h.newest.Index) || log.contains(positionOf(h.newest)))
 }
 
-func (m *testMachine) Snapshot() []byte { return binary.BigEndian.AppendUint64(nil, uint64(m.state)) }
+func (m *testMachine) Snapshot() []byte {
+	m.node.snapshots++
+	return binary.BigEndian.AppendUint64(nil, uint64(m.state))
+}
 
 func (m *testMachine) Restore(_ time.Duration, data []byte) error {
 	m.state = chain(binary.BigEndian.Uint64(data))

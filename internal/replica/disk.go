@@ -118,13 +118,29 @@ func (g *group) saveAll() {
 func (g *group) hold(m *pb.Message) {
 	switch d := &g.disk; {
 	case d.queued:
-		d.held = append(d.held[max(0, len(d.held)-maxHeld):], m)
+		d.held = gather(d.held[max(0, len(d.held)-maxHeld):], m)
 	case d.writing:
-		d.syncing = append(d.syncing, m)
+		d.syncing = gather(d.syncing, m)
 	default:
 		g.deliver(m)
 	}
 }
+
+// gather adds m to messages that leave together, and keeps only the highest of a term's acknowledgements. A leader
+// whose log has moved on would answer each of the others with a snapshot.
+func gather(messages []*pb.Message, m *pb.Message) []*pb.Message {
+	for i, other := range messages {
+		if acknowledges(m) && acknowledges(other) && other.GetTo() == m.GetTo() && other.GetTerm() == m.GetTerm() {
+			if other.GetIndex() < m.GetIndex() {
+				messages[i] = m
+			}
+			return messages
+		}
+	}
+	return append(messages, m)
+}
+
+func acknowledges(m *pb.Message) bool { return m.GetType() == pb.MsgAppResp && !m.GetReject() }
 
 func (g *group) nextRecord() store.Record {
 	d, log := &g.disk, &g.log

@@ -314,3 +314,27 @@ func TestSecondFailureDuringAnElectionCostsOneMoreSilence(t *testing.T) {
 		}
 	}
 }
+
+// A break in contact makes the leader go back to the follower's last acknowledgement, which its log no longer holds.
+func TestFollowerWithASlowDiskCostsItsLeaderLittle(t *testing.T) {
+	cost := func(syncDelay time.Duration) (snapshots, bytes int) {
+		c := running(t, 3, 1)
+		c.entrySize, c.node(3).syncDelay = 1000, syncDelay
+		for range 5 {
+			c.run(6 * time.Second)
+			c.isolate(3, true, true)
+			c.run(2 * silence)
+			c.isolate(3, false, false)
+		}
+		c.node(3).syncDelay = 0
+		if c.run(2*syncDelay + time.Second); !c.whole() {
+			t.Fatal("the follower has not caught up")
+		}
+		return c.snapshots, c.sentBytes
+	}
+	const mostPerSync, syncs = 3, 8
+	usualSnapshots, usualBytes := cost(0)
+	if snapshots, bytes := cost(4 * time.Second); snapshots > usualSnapshots+mostPerSync*syncs || bytes > 2*usualBytes {
+		t.Errorf("%d snapshots and %d bytes, against %d and %d with a quick disk", snapshots, bytes, usualSnapshots, usualBytes)
+	}
+}

@@ -173,7 +173,7 @@ func (g *group) store(m *pb.Message) {
 
 // repeatsAck spots the answer to an append that only brought a commit index.
 func (g *group) repeatsAck(m *pb.Message) bool {
-	if m.GetType() != pb.MsgAppResp || m.GetTo() != g.leader || m.GetReject() {
+	if !acknowledges(m) || m.GetTo() != g.leader {
 		return false
 	}
 	previous := g.lastAck

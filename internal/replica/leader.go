@@ -30,7 +30,8 @@ type leadership struct {
 	// dueIndex is lagging.
 	lastIndex, dueIndex uint64
 	markAt              time.Duration
-	changeIndex         uint64 // of the last membership change proposed
+	changeIndex         uint64                   // of the last membership change proposed
+	resentAt            map[uint64]time.Duration // by member; see mayResend
 	// outrun is set while the world has seen entries that this log lacks. Either another replica leads by now, or
 	// history is lost; in both cases this one must not serve.
 	outrun   bool
