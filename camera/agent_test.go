@@ -277,17 +277,17 @@ func TestRelayIsUsedOnlyWhileItWorks(t *testing.T) {
 	}
 }
 
-func TestACameraWhoseRelayLivesWaitsOutAFailoverBeforeGoingDirect(t *testing.T) {
+func TestACameraWhoseRelayLivesWaitsOutSlowControllersBeforeGoingDirect(t *testing.T) {
 	b := newBench(t, testRelay)
 	b.run(100 * ms)
 	b.feed(testRelay, time.Second)
 	b.run(70 * ms)
 	b.Receive(b.now, testRelay, wire.Pong)
-	b.run(250 * ms)
+	b.run(searchAfter)
 	if got := b.destinations(); b.pings != 1 || !slices.Equal(got, []netip.AddrPort{testRelay}) {
 		t.Errorf("after %d pings, reports went to %v", b.pings, got)
 	}
-	if b.run(150 * ms); len(b.destinations()) != len(testNodes)+1 {
+	if b.run(150 * ms); !slices.Contains(b.destinations(), testNodes[0]) {
 		t.Error("it never went direct")
 	}
 }

@@ -12,11 +12,9 @@ import (
 const (
 	// pingAfter is the silence after which a camera asks whether its relay lives, in time to know when it starves.
 	pingAfter = 160 * time.Millisecond
-	// relayPatience is how long a starved camera keeps to a relay that lives. The leader is then the likelier cause,
-	// and a whole fleet's direct reports would hold up its successor's first grants.
-	relayPatience = 250 * time.Millisecond
-	// searchAfter is how long a camera starves before it suspects that its station has moved, or that its relay
-	// takes reports up and brings nothing down.
+	// searchAfter is how long a camera starves before it suspects that its station has moved, or that a relay which
+	// lives is of no use. Until then the controllers are the likelier cause, and a fleet's direct reports would
+	// only slow them further.
 	searchAfter = time.Second
 	// lostDirectEvery is how often a lost camera also reports round its relay. If a whole fleet is lost, more would
 	// swamp the controllers that come back.
@@ -95,7 +93,7 @@ func (r *routes) report(now time.Duration, datagram []byte, asking bool, starved
 		return
 	}
 	r.nextDirect = now + lostDirectEvery
-	doubted := starvedFor >= relayPatience || starvedFor >= 0 && !r.ponged
+	doubted := lost || starvedFor >= 0 && !r.ponged
 	if !relayed || !r.trusted || asking || doubted && r.tried {
 		for _, replica := range r.replicas.Addrs() {
 			r.send(replica, datagram)
