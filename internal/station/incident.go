@@ -18,6 +18,8 @@ const (
 	// refuses the request itself. From earliestRefusal that still holds over a 150 ms round trip.
 	refusalArrives  = 400 * time.Millisecond
 	earliestRefusal = 250 * time.Millisecond
+	// leastChance is how long a request that comes late still has to be granted.
+	leastChance = 30 * time.Millisecond
 	// refuseEvery repeats a refusal, which may be lost.
 	refuseEvery = 15 * time.Millisecond
 	// electionTime is ample for an election. Until it has passed, a request waited on the old leader, not on the new.
@@ -44,7 +46,7 @@ func (s *Station) takeRequest(now, delay time.Duration, c *camera, incident wire
 	r := &c.request
 	if incident.ID != r.id {
 		*r = request{id: incident.ID, asked: now - incident.Age, listed: r.listed, heading: r.heading}
-		r.refuseAt = r.asked + max(refusalArrives-s.epoch.roundTrip-delay, earliestRefusal)
+		r.refuseAt = max(r.asked-delay+max(refusalArrives-s.epoch.roundTrip, earliestRefusal), now+leastChance)
 		if incident.ID != 0 {
 			s.counts.Requests++
 			s.epoch.hurry(now)

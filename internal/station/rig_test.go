@@ -42,6 +42,7 @@ type rigCamera struct {
 	off        bool
 	losesEcho  bool
 	asked      time.Duration
+	delay      time.Duration // of its reports
 	echoes     map[*rigReplica]uint64
 	lastReport []byte
 	grants     []wire.Grant
@@ -108,7 +109,8 @@ func (r *rig) run(d time.Duration) {
 }
 
 func (r *rig) sendReport(c *rigCamera) {
-	c.report.Clock, c.report.Starved, c.report.Incident.Age = r.now, r.now-c.grantAt > 200*ms, r.now-c.asked
+	sent := r.now - c.delay
+	c.report.Clock, c.report.Starved, c.report.Incident.Age = sent, sent-c.grantAt > 200*ms, sent-c.asked
 	for _, replica := range r.replicas {
 		c.report.Echo = c.echoes[replica]
 		c.lastReport = c.report.Append(nil, &c.key)

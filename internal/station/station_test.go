@@ -78,6 +78,18 @@ func TestUnansweredRequestIsRefusedWithItsReason(t *testing.T) {
 	}
 }
 
+func TestRequestThatWasHeldUpIsStillRefusedInTime(t *testing.T) {
+	r := newRig(4, 8000)
+	c := r.cameras[0]
+	r.holdLog, c.off = true, true
+	r.ask(c)
+	r.run(250 * ms)
+	c.off, c.delay = false, 250*ms
+	if r.run(170 * ms); len(c.refusals) == 0 {
+		t.Error("no refusal left within 420 ms")
+	}
+}
+
 func TestFollowerClaimsOnlyFromAUselessLeader(t *testing.T) {
 	for name, test := range map[string]struct {
 		fault func(*rig)
