@@ -117,3 +117,15 @@ func TestVotersComeFromTheReplicaThatHasAppliedMost(t *testing.T) {
 		t.Errorf("a removal counts in a history that may lack it: %+v", g.best())
 	}
 }
+
+func TestRemovedVoterDoesNotSayThatThereIsNoMajority(t *testing.T) {
+	c := running(t, 3, 1)
+	moved := Placement{Voters: []NodeID{1, 2, c.addNode().id}}
+	for _, id := range moved.Voters { // node 3 is not told
+		c.node(id).host.Place(1, moved)
+	}
+	c.run(time.Second)
+	if got := c.node(3).host.Obstacle(1); got != Outsider {
+		t.Errorf("obstacle %d", got)
+	}
+}

@@ -33,6 +33,7 @@ const (
 	NoObstacle Obstacle = iota
 	NoMajority          // this replica is not part of a majority of voters that reach each other
 	SlowDisks           // a voter's disk is slow or failing, and its log or its vote may be needed
+	Outsider            // this replica does not vote, or has lost touch with a group that it is leaving, and cannot tell
 )
 
 // noticeableSync is a sync time that makes up a fair share of an election.
@@ -42,8 +43,8 @@ const noticeableSync = 30 * time.Millisecond
 // ended since. A Machine may call it.
 func (h *Host) Obstacle(group uint32) Obstacle {
 	g := h.groupByID[group]
-	if g == nil {
-		return NoMajority
+	if g == nil || !g.votes(g.member) || g.leader == 0 && g.leaving(h.config.Node) {
+		return Outsider
 	}
 	if g.noteObstacle(); h.clock-g.election.obstacleAt > orderly {
 		return NoObstacle
@@ -55,7 +56,7 @@ func (g *group) noteObstacle() {
 	obstacle := SlowDisks
 	switch {
 	case g.host.disk.err != nil:
-	case !g.votes(g.member) || g.doubt != nil || !g.majority(g.takesPart):
+	case g.doubt != nil || !g.majority(g.takesPart):
 		obstacle = NoMajority
 	case !slices.ContainsFunc(g.voters(), g.slowDisk):
 		return

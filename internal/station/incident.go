@@ -86,7 +86,10 @@ func (s *Station) advanceRequests(now time.Duration) time.Duration {
 func (s *Station) refuse(now time.Duration, c *camera) {
 	refusal := wire.Refusal{Boot: c.boot, Request: c.request.id, Reason: wire.ReasonUndelivered}
 	if !s.committed(c) {
-		refusal.Reason = s.whyUncommitted(now)
+		var known bool
+		if refusal.Reason, known = s.whyUncommitted(now); !known {
+			return
+		}
 	}
 	if !c.request.refused {
 		c.request.refused = true
@@ -97,20 +100,26 @@ func (s *Station) refuse(now time.Duration, c *camera) {
 
 // refuseUnproven answers a boot that has yet to echo a challenge, once there is no time left to wait for that.
 func (s *Station) refuseUnproven(now time.Duration, c *camera, to wire.Route, r *wire.Report) {
-	if r.Incident.ID != 0 && !r.Incident.Answered && r.Incident.Age >= earliestRefusal && r.Incident.Age < answerWithin {
-		refusal := wire.Refusal{Boot: r.Boot, Request: r.Incident.ID, Reason: s.whyUncommitted(now)}
+	if r.Incident.ID == 0 || r.Incident.Answered || r.Incident.Age < earliestRefusal || r.Incident.Age >= answerWithin {
+		return
+	}
+	if reason, known := s.whyUncommitted(now); known {
+		refusal := wire.Refusal{Boot: r.Boot, Request: r.Incident.ID, Reason: reason}
 		s.send(to, refusal.Append(s.datagram[:0], &c.key))
 	}
 }
 
-func (s *Station) whyUncommitted(now time.Duration) wire.Reason {
+// whyUncommitted gives the reason for a refusal. A replica that does not know it leaves the answer to the voters.
+func (s *Station) whyUncommitted(now time.Duration) (reason wire.Reason, known bool) {
 	switch obstacle := s.config.Host.Obstacle(); {
+	case obstacle == replica.Outsider:
+		return reason, false
 	case obstacle == replica.NoMajority:
-		return wire.ReasonNoMajority
+		return wire.ReasonNoMajority, true
 	case s.leaderKnown || now < s.electedBy || obstacle == replica.SlowDisks:
-		return wire.ReasonNotCommitted
+		return wire.ReasonNotCommitted, true
 	}
-	return wire.ReasonNoLeader
+	return wire.ReasonNoLeader, true
 }
 
 // committed reports whether the camera's request is in the ledger.

@@ -78,6 +78,16 @@ func TestUnansweredRequestIsRefusedWithItsReason(t *testing.T) {
 	}
 }
 
+func TestReplicaThatHasLeftItsGroupRefusesNothing(t *testing.T) {
+	r := newRig(4, 8000)
+	r.elect(-1)
+	r.obstacle = replica.Outsider
+	r.ask(r.cameras[0])
+	if r.run(500 * ms); len(r.cameras[0].refusals) > 0 {
+		t.Errorf("it refused with %v", r.cameras[0].refusals)
+	}
+}
+
 func TestRequestThatWasHeldUpIsStillRefusedInTime(t *testing.T) {
 	r := newRig(4, 8000)
 	c := r.cameras[0]
