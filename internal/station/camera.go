@@ -76,6 +76,7 @@ func (s *Station) takeReport(now time.Duration, c *camera, from wire.Route, held
 	} else if r.Clock <= c.latest {
 		if r.Clock == c.latest && from.Relayed { // it was sent both ways, and the relay works
 			c.route = from
+			c.service.heardAgain(from)
 		}
 		return
 	}

@@ -34,10 +34,23 @@ type watch struct {
 
 // service is how a camera has been served.
 type service struct {
-	route         wire.Route    // of its newest report
-	contactSince  time.Duration // its reports have come without a gap, by one route, since
+	contact                     // as of its newest report
+	earlier       contact       // before that report, unless there was a gap
 	starved       bool          // says its newest report
 	unservedUntil time.Duration // it was starved although the leader had time to reach it
+}
+
+// contact is a run of reports that came without a gap, by one route.
+type contact struct {
+	route wire.Route
+	since time.Duration
+}
+
+// heardAgain takes a second copy of the newest report, by the relay. The first did not end the relay's run after all.
+func (s *service) heardAgain(from wire.Route) {
+	if s.earlier.route == from {
+		s.contact = s.earlier
+	}
 }
 
 func (w *watch) sawEntry(now time.Duration, newLeader bool) {
@@ -64,11 +77,14 @@ func (s *Station) watchService(now time.Duration, c *camera, from wire.Route, st
 	if s.leading && starved && !c.service.starved && c.newest.Term == s.ledger.Seq.Term && w.steady(now) && sent > w.steadySince+serveWithin {
 		s.epoch.noteLostGrant(now, len(s.cameras))
 	}
-	if from != c.service.route || now-c.heard > overdue {
-		c.service.contactSince, c.service.route = now, from
+	if now-c.heard > overdue {
+		c.service.contact = contact{}
+	}
+	if c.service.earlier = c.service.contact; from != c.service.route {
+		c.service.contact = contact{from, now}
 	}
 	c.service.starved, c.service.unservedUntil = starved, 0
-	if !starved || s.leading || !s.keepsUp(now, c) || sent < max(w.steadySince, c.service.contactSince)+serveWithin {
+	if !starved || s.leading || !s.keepsUp(now, c) || sent < max(w.steadySince, c.service.since)+serveWithin {
 		return
 	}
 	c.service.unservedUntil = now + serveWithin
