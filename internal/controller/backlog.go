@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"time"
 
 	"example.com/tidegate/internal/lease"
@@ -34,14 +35,21 @@ func (b *backlog) addDatagram(now time.Duration, from wire.Route, held time.Dura
 	b.inputs = append(b.inputs, input{at: now, data: b.datagrams[start:], from: from, held: held})
 }
 
-func (b *backlog) feed(s *station.Station) {
+// feed gives the station its inputs, but no more than so many entries, and reports whether that was all.
+func (b *backlog) feed(s *station.Station, entries int) bool {
 	for i := range b.inputs {
-		if in := &b.inputs[i]; in.seq == (lease.Seq{}) {
+		switch in := &b.inputs[i]; {
+		case in.seq == lease.Seq{}:
 			s.Receive(in.at, in.from, in.held, in.data)
-		} else {
+		case entries == 0:
+			b.inputs = slices.Delete(b.inputs, 0, i)
+			return false
+		default:
 			s.Apply(in.at, in.seq, in.data)
+			entries--
 		}
 	}
 	clear(b.inputs)
 	b.inputs, b.datagrams = b.inputs[:0], b.datagrams[:0]
+	return true
 }

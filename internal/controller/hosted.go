@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"math"
 	"time"
 
 	"example.com/tidegate/internal/directory"
@@ -9,6 +10,9 @@ import (
 	"example.com/tidegate/internal/station"
 	"example.com/tidegate/internal/wire"
 )
+
+// entriesPerTurn keeps a node that catches up on all its stations from falling silent meanwhile.
+const entriesPerTurn = 4
 
 // hosted stands between a station and its Raft group: it is the station's Host and the group's Machine.
 type hosted struct {
@@ -78,7 +82,7 @@ func (h *hosted) Apply(now time.Duration, seq lease.Seq, data []byte) {
 
 // settled returns the station once it has taken all that has come for it.
 func (h *hosted) settled() *station.Station {
-	h.backlog.feed(h.station)
+	h.backlog.feed(h.station, math.MaxInt)
 	return h.station
 }
 
@@ -108,8 +112,10 @@ func (h *hosted) Follow(now time.Duration, leaderKnown bool) {
 
 // work is the station's share of a turn. Stations may work at the same time.
 func (h *hosted) work(now time.Duration) {
-	h.station.ShedSamples(h.core.load.overloaded)
-	h.next = h.settled().Advance(now)
+	h.station.Shed(h.core.load.overloaded)
+	if h.next = now + 1; h.backlog.feed(h.station, entriesPerTurn) {
+		h.next = h.station.Advance(now)
+	}
 }
 
 func (h *hosted) setLeads(leads bool) {

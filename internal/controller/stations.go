@@ -55,11 +55,11 @@ func (c *Core) Station(id uint32) *station.Station {
 	return h.settled()
 }
 
-// Stations yields this node's replicas by station id, to be read only.
+// Stations yields this node's replicas by station id, to be read only. They may lack what has come in this turn.
 func (c *Core) Stations() iter.Seq2[uint32, *station.Station] {
 	return func(yield func(uint32, *station.Station) bool) {
 		for _, id := range slices.Sorted(maps.Keys(c.stations.byID)) {
-			if !yield(id, c.stations.byID[id].settled()) {
+			if !yield(id, c.stations.byID[id].station) {
 				return
 			}
 		}

@@ -78,13 +78,13 @@ func (c *cadence) noteRoundTrip(trip time.Duration) {
 }
 
 // schedule sets when the entry after one drafted now is due.
-func (c *cadence) schedule(now, phase time.Duration) {
+func (c *cadence) schedule(now, phase time.Duration, mayHurry bool) {
 	length := Epoch
 	if now < c.lossyUntil {
 		length /= 2
 	}
 	c.due = now + length - ((now-phase)%length+length)%length
-	if now < c.hurryUntil {
+	if now < c.hurryUntil && mayHurry {
 		c.due = min(c.due, now+hurriedEpoch)
 	}
 }

@@ -39,7 +39,7 @@ func (s *Station) advanceEpoch(now time.Duration) time.Duration {
 	if now < e.due {
 		return e.due
 	}
-	e.schedule(now, s.config.Phase)
+	e.schedule(now, s.config.Phase, !s.shedding)
 	if s.ledger.Entries == 0 && !s.inventoryPending() {
 		return e.due
 	}

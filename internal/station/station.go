@@ -125,8 +125,9 @@ func (s *Station) Receive(now time.Duration, from wire.Route, held time.Duration
 	s.counts.Rejected++
 }
 
-// ShedSamples makes an overloaded replica ignore accuracy samples, until it is called with false.
-func (s *Station) ShedSamples(shed bool) { s.shedding = shed }
+// Shed makes an overloaded replica ignore accuracy samples, and ramp incidents up at the usual pace of entries,
+// until it is called with false.
+func (s *Station) Shed(shed bool) { s.shedding = shed }
 
 // Advance does what is due, and returns when to call it next.
 func (s *Station) Advance(now time.Duration) time.Duration {
