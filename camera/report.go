@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/tidegate/internal/actor"
 	"example.com/tidegate/internal/wire"
 )
 
@@ -33,7 +34,7 @@ type reporter struct {
 	last, due time.Duration
 	starvedAt time.Duration
 	clock     time.Duration // in the newest report
-	echoesAt  time.Duration // when the allowance of echoes is whole again
+	echoes    actor.Ration
 	videoLost bool
 	datagram  []byte
 }
@@ -41,7 +42,7 @@ type reporter struct {
 func newReporter(now time.Duration, boot uint64) reporter {
 	first := now + time.Duration(boot%uint64(startSpread))
 	return reporter{
-		demand: Ceiling, last: first - shortestGap, due: first, starvedAt: first, clock: now - time.Second, echoesAt: now,
+		demand: Ceiling, last: first - shortestGap, due: first, starvedAt: first, clock: now - time.Second, echoes: actor.FullRation(),
 	}
 }
 
@@ -105,12 +106,9 @@ func (a *Agent) report(now time.Duration) {
 }
 
 func (a *Agent) answerChallenge(now time.Duration, from netip.AddrPort, nonce uint64) {
-	r := &a.reporter
-	if r.echoesAt-now >= echoBurst*shortestGap {
-		return
+	if a.reporter.echoes.Take(now, shortestGap, echoBurst) {
+		a.config.Send(from, a.seal(now, nonce, nil))
 	}
-	r.echoesAt = max(r.echoesAt, now) + shortestGap
-	a.config.Send(from, a.seal(now, nonce, nil))
 }
 
 func (a *Agent) seal(now time.Duration, echo uint64, samples []wire.Sample) []byte {

@@ -3,6 +3,7 @@ package controller
 import (
 	"time"
 
+	"example.com/tidegate/internal/actor"
 	"example.com/tidegate/internal/wire"
 )
 
@@ -14,9 +15,9 @@ const (
 	fullTurn      = 200
 	floodTurns    = 4
 	overloadTurns = 16
-	// During a flood one stranger is answered in each replyCost, and mostSaved of that time can be saved up.
-	replyCost = 50 * time.Microsecond
-	mostSaved = 100 * time.Millisecond
+	// During a flood one stranger is answered in each replyCost, and replyBurst answers can be saved up.
+	replyCost  = 50 * time.Microsecond
+	replyBurst = 2000
 	// calmAfter is how long after its last sign an overload or a flood counts as over.
 	calmAfter = 500 * time.Millisecond
 )
@@ -24,9 +25,9 @@ const (
 // load tells from the driver's behaviour whether the node keeps up. A turn is one call of Advance.
 type load struct {
 	now                 time.Duration
-	received            int           // in this turn
-	refused             bool          // a reply, in this turn
-	repliesPaid         time.Duration // until when earlier replies have used the ration
+	received            int  // in this turn
+	refused             bool // a reply, in this turn
+	replies             actor.Ration
 	full                int
 	overloadUntil       time.Duration
 	floodUntil          time.Duration
@@ -58,13 +59,7 @@ func (l *load) timer(now, due time.Duration) {
 // costs several times more than reading, so without a ration the socket would overflow. Replies through a relay
 // are bundled, and so cheap.
 func (l *load) mayReply(to wire.Route) bool {
-	if !l.flooded || to.Relayed {
-		return true
-	}
-	if l.repliesPaid >= l.now {
-		l.refused = true
-		return false
-	}
-	l.repliesPaid = max(l.repliesPaid, l.now-mostSaved) + replyCost
-	return true
+	may := !l.flooded || to.Relayed || l.replies.Take(l.now, replyCost, replyBurst)
+	l.refused = l.refused || !may
+	return may
 }

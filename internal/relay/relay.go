@@ -23,8 +23,11 @@ const Senders = 3
 const (
 	// gatherFor is the longest that a report waits for others. What cannot wait, cameras also send directly.
 	gatherFor = 25 * time.Millisecond
-	// mostGathered is the most reports in that time, so that a flood on the LAN cannot fill the uplink.
-	mostGathered = 400
+	// Reports are rationed, so that a flood on the LAN cannot fill the uplink. Cameras that starve all report at once.
+	reportCost  = 62500 * time.Nanosecond
+	reportBurst = 4000
+	// swampedFor is how long after dropping a report the relay answers no pings, so that starved cameras go round it.
+	swampedFor = 3 * time.Second
 )
 
 // Config is what a relay needs.
@@ -46,6 +49,9 @@ type Relay struct {
 
 	gathered []gathered
 	reports  []byte // their datagrams, end to end
+
+	ration       actor.Ration
+	swampedUntil time.Duration
 }
 
 type gathered struct {
@@ -59,7 +65,7 @@ func New(network actor.Network, config Config) (*Relay, error) {
 	if config.Key.Camera != 0 {
 		return nil, errors.New("a relay needs its station's relay key, not a camera's")
 	}
-	r := &Relay{key: config.Key, finder: locate.NewFinder(config.Key, config.Run, config.Controllers)}
+	r := &Relay{key: config.Key, finder: locate.NewFinder(config.Key, config.Run, config.Controllers), ration: actor.FullRation()}
 	r.writer.Serial = config.Run
 	var err error
 	if r.socket, err = network.Listen(config.Listen, r.receive); err != nil {
@@ -75,18 +81,28 @@ func (r *Relay) receive(now time.Duration, from netip.AddrPort, datagram []byte)
 	header, err := wire.Peek(datagram)
 	switch {
 	case bytes.Equal(datagram, wire.Ping):
-		r.socket.Send(from, wire.Pong)
+		if now >= r.swampedUntil {
+			r.socket.Send(from, wire.Pong)
+		}
 	case err != nil || header.Station != r.key.Station:
 	case header.Kind == wire.KindFanOut && r.reader.Open(wire.KindFanOut, datagram, &r.key) == nil:
 		for item, ok := r.reader.Next(); ok; item, ok = r.reader.Next() {
 			r.socket.Send(item.Addr, item.Datagram)
 		}
-	case header.Kind == wire.KindReport && len(datagram) <= wire.MaxItem && len(r.gathered) < mostGathered:
-		r.gathered = append(r.gathered, gathered{from, now, len(datagram)})
-		r.reports = append(r.reports, datagram...)
+	case header.Kind == wire.KindReport && len(datagram) <= wire.MaxItem:
+		r.gather(now, from, datagram)
 	case header.Kind == wire.KindPlacement:
 		r.finder.Receive(datagram)
 	}
+}
+
+func (r *Relay) gather(now time.Duration, from netip.AddrPort, report []byte) {
+	if !r.ration.Take(now, reportCost, reportBurst) {
+		r.swampedUntil = now + swampedFor
+		return
+	}
+	r.gathered = append(r.gathered, gathered{from, now, len(report)})
+	r.reports = append(r.reports, report...)
 }
 
 // Advance implements actor.Actor.

@@ -75,7 +75,7 @@ func TestEveryCameraIsHeardAndAnsweredInFewDatagrams(t *testing.T) {
 	r, socket := newRelay(t)
 	var node port
 	hub := NewHub(secret, node.Send)
-	const cameras = 300
+	const cameras = 2000 // a station starves all at once
 	bundles := gather(r, socket, 0, cameras)
 	for _, bundle := range bundles {
 		err := hub.Unpack(0, relayAddr, station, bundle, func(_ time.Duration, route wire.Route, held time.Duration, header wire.Header, got []byte) {
@@ -135,8 +135,13 @@ func TestOnlyAControllerCanMakeTheRelaySend(t *testing.T) {
 
 func TestAFloodOnTheLANDoesNotReachTheUplink(t *testing.T) {
 	r, socket := newRelay(t)
-	if flood, full := len(gather(r, socket, 0, 20_000)), len(gather(r, socket, gatherFor, mostGathered)); flood != full {
-		t.Errorf("a flood made %d bundles, and a full load %d", flood, full)
+	gather(r, socket, 0, 20_000)
+	flood := len(gather(r, socket, gatherFor, 20_000))
+	if socket.receive(time.Second, cameraAddr(1), wire.Ping); len(socket.sent[cameraAddr(1)]) > 0 {
+		t.Error("a relay that drops reports told a camera to keep to it")
+	}
+	if full := len(gather(r, socket, time.Minute, 400)); flood > full {
+		t.Errorf("a lasting flood made %d bundles in a turn, and 400 reports %d", flood, full)
 	}
 }
 
