@@ -75,12 +75,15 @@ func (u *usage) fill(run score.Run) (score.Run, plan.Extras) {
 func (m *machine) scheduleReadings() {
 	s := m.folder.Plan.Scenario
 	var atWarmup map[Kind]time.Duration
+	from := max(m.origin+s.Warmup, m.Now()) // a machine may join again later
 	m.At(m.origin, func() { m.fleet.Elections = 0 })
-	m.At(m.origin+s.Warmup, func() { atWarmup = m.readCPU() })
+	m.At(from, func() { atWarmup = m.readCPU() })
 	m.At(m.origin+s.Duration, func() {
 		m.usage = usage{Cores: map[Kind]float64{}, Elections: m.fleet.Elections}
 		for kind, cpu := range m.readCPU() {
-			m.usage.Cores[kind] = float64(cpu-atWarmup[kind]) / float64(s.Duration-s.Warmup)
+			if span := m.origin + s.Duration - from; span > 0 {
+				m.usage.Cores[kind] = float64(cpu-atWarmup[kind]) / float64(span)
+			}
 		}
 		for _, node := range m.share.nodes {
 			m.usage.ControllerPeak += m.nodes[node].gauge.peak
