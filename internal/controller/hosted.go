@@ -23,6 +23,7 @@ type hosted struct {
 	version   uint64 // of the inventory that the station was given
 	leads     bool
 	isTouched bool
+	behind    bool          // its last turn left entries over
 	next      time.Duration // what work asked for
 	due       time.Duration
 	position  int // among the timers
@@ -32,6 +33,7 @@ type hosted struct {
 var (
 	_ replica.Witness = (*hosted)(nil)
 	_ replica.Warmer  = (*hosted)(nil)
+	_ replica.Laggard = (*hosted)(nil)
 )
 
 // touch makes sure that the station is advanced.
@@ -93,6 +95,8 @@ func (h *hosted) Witnessed() lease.Seq { return h.station.Witnessed() }
 
 func (h *hosted) Warm(now time.Duration) bool { return h.station.Warm(now) }
 
+func (h *hosted) Behind() bool { return h.behind }
+
 func (h *hosted) Restore(now time.Duration, data []byte) error {
 	h.touch()
 	return h.settled().Restore(now, data)
@@ -113,9 +117,11 @@ func (h *hosted) Follow(now time.Duration, leaderKnown bool) {
 // work is the station's share of a turn. Stations may work at the same time.
 func (h *hosted) work(now time.Duration) {
 	h.station.Shed(h.core.load.overloaded)
-	if h.next = now + 1; h.backlog.feed(h.station, entriesPerTurn) {
-		h.next = h.station.Advance(now)
+	if h.behind = !h.backlog.feed(h.station, entriesPerTurn); h.behind {
+		h.next = now + 1
+		return
 	}
+	h.next = h.station.Advance(now)
 }
 
 func (h *hosted) setLeads(leads bool) {

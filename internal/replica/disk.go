@@ -145,7 +145,7 @@ func acknowledges(m *pb.Message) bool { return m.GetType() == pb.MsgAppResp && !
 func (g *group) nextRecord() store.Record {
 	d, log := &g.disk, &g.log
 	r := record{Number: d.records, Member: g.member, Unborn: g.unborn, Term: log.term, Vote: log.vote, Commit: log.commit, After: d.index}
-	if d.records == 0 || d.spareBytes < 0 || !log.holds(d.index) {
+	if d.records == 0 || d.spareBytes < 0 && !g.machineBehind() || !log.holds(d.index) {
 		r.Number, r.After, d.spareBytes = 0, log.applied, minLogBytes
 		if !log.blank() {
 			r.Snapshot = &storedSnapshot{At: log.at(log.applied), Voters: log.members.GetVoters(),
@@ -162,6 +162,11 @@ func (g *group) nextRecord() store.Record {
 	d.queued, d.writing, d.leaversWriting = false, true, len(d.leavers)
 	d.syncing, d.held = d.held, d.syncing
 	return store.Record{Group: g.id, Reset: r.Number == 0, Data: data}
+}
+
+func (g *group) machineBehind() bool {
+	laggard, ok := g.machine.(Laggard)
+	return ok && laggard.Behind()
 }
 
 func (g *group) synced(err error) {

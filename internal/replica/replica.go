@@ -39,6 +39,12 @@ type Warmer interface {
 	Warm(now time.Duration) bool
 }
 
+// Laggard is a Machine that may put off the work of Apply, which a Snapshot would force. While it is behind, its
+// log on disk is not compacted.
+type Laggard interface {
+	Behind() bool
+}
+
 // Witness is a Machine whose entries expire within a lease period, and are seen by the outside world. Only such a
 // group can safely go on when one voter restarts while another is silent.
 type Witness interface {

@@ -43,6 +43,7 @@ type rigCamera struct {
 	losesEcho  bool
 	asked      time.Duration
 	delay      time.Duration // of its reports
+	relayed    bool          // its reports come by a relay, and every fourth directly too
 	echoes     map[*rigReplica]uint64
 	lastReport []byte
 	grants     []wire.Grant
@@ -114,8 +115,12 @@ func (r *rig) sendReport(c *rigCamera) {
 	for _, replica := range r.replicas {
 		c.report.Echo = c.echoes[replica]
 		c.lastReport = c.report.Append(nil, &c.key)
-		if !replica.deaf {
-			replica.Receive(r.now, wire.Route{Addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(c.key.Camera))}, 0, c.lastReport)
+		route := wire.Route{Addr: netip.AddrPortFrom(netip.IPv6Loopback(), uint16(c.key.Camera))}
+		if !replica.deaf && (!c.relayed || r.now%(200*ms) == 0) {
+			replica.Receive(r.now, route, 0, c.lastReport)
+		}
+		if route.Relayed = true; !replica.deaf && c.relayed {
+			replica.Receive(r.now, route, 0, c.lastReport)
 		}
 	}
 }

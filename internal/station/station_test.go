@@ -105,10 +105,16 @@ func TestFollowerClaimsOnlyFromAUselessLeader(t *testing.T) {
 		fault func(*rig)
 		claim bool
 	}{
-		"healthy":           {func(r *rig) { r.ask(r.cameras[0]) }, false},
-		"dead cameras":      {func(r *rig) { r.cameras[0].off, r.cameras[1].off, r.cameras[2].off = true, true, true }, false},
-		"stalled log":       {func(r *rig) { r.holdLog = true }, false},
-		"grants are lost":   {func(r *rig) { r.replicas[0].mute = true }, true},
+		"healthy":         {func(r *rig) { r.ask(r.cameras[0]) }, false},
+		"dead cameras":    {func(r *rig) { r.cameras[0].off, r.cameras[1].off, r.cameras[2].off = true, true, true }, false},
+		"stalled log":     {func(r *rig) { r.holdLog = true }, false},
+		"grants are lost": {func(r *rig) { r.replicas[0].mute = true }, true},
+		"grants are lost, and reports come both ways": {func(r *rig) {
+			for _, c := range r.cameras {
+				c.relayed = true
+			}
+			r.replicas[0].mute = true
+		}, true},
 		"requests are lost": {func(r *rig) { r.replicas[0].deaf = true; r.ask(r.cameras[0]) }, true},
 	} {
 		r := newRig(4, 8000)
@@ -206,6 +212,23 @@ func TestLostGrantsShortenTheEpoch(t *testing.T) {
 	r.replicas[0].mute = false
 	if lossy := entriesInASecond(); usual != 10 || lossy != 20 {
 		t.Errorf("%d entries a second, then %d", usual, lossy)
+	}
+}
+
+func TestOverloadedLeaderAnswersARequestButMakesNoOtherExtraEntry(t *testing.T) {
+	entries := func(shed bool) uint64 {
+		r := newRig(4, 8000)
+		r.replicas[0].Shed(shed)
+		before := r.seq.Index
+		r.ask(r.cameras[0])
+		if r.run(20 * ms); r.cameras[0].newest().Request == 0 {
+			t.Error("the request was not granted at once")
+		}
+		r.run(380 * ms)
+		return r.seq.Index - before
+	}
+	if usual, shedding := entries(false), entries(true); usual < 10 || shedding > 5 {
+		t.Errorf("%d entries in 400 ms, and %d when overloaded", usual, shedding)
 	}
 }
 
