@@ -109,7 +109,10 @@ func (h *hosted) Lead(now time.Duration) {
 }
 
 func (h *hosted) Follow(now time.Duration, leaderKnown bool) {
-	h.settled().Follow(now, leaderKnown)
+	if h.leads { // its own entry may be waiting
+		h.settled()
+	}
+	h.station.Follow(now, leaderKnown)
 	h.touch()
 	h.setLeads(false)
 }

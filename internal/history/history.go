@@ -18,7 +18,7 @@ const chunkSeconds = 60
 
 // Source is a station's replica.
 type Source interface {
-	Status(now time.Duration) station.Status
+	Outline(now time.Duration) station.Status
 	VisitCameras(now time.Duration, visit func(*station.CameraStatus))
 }
 
@@ -77,7 +77,7 @@ func (s *Store) Record(wall time.Time, now time.Duration, id uint32, source Sour
 	if c != nil && c.end() == at+1 {
 		return
 	}
-	status := source.Status(now)
+	status := source.Outline(now)
 	if status.Cameras == 0 {
 		return
 	}

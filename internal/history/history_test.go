@@ -26,7 +26,7 @@ func rateAt(unix int64, camera uint32) lease.Rate {
 	return lease.Rate(unix%1000*7) + lease.Rate(camera)
 }
 
-func (r replica) Status(time.Duration) station.Status {
+func (r replica) Outline(time.Duration) station.Status {
 	if r.stale {
 		return station.Status{Cameras: 2}
 	}

@@ -48,6 +48,7 @@ func (g *group) setRole(state raft.StateType, leader uint64) {
 		g.awaitBallot()
 	case changed && state == raft.StateLeader:
 		g.election.ballotEnd, g.lead, h.peersStale = 0, leadership{since: h.clock, inherited: g.log.last().Index, majorityAt: h.clock}, true
+		g.lead.resentAt = map[uint64]time.Duration{}
 		g.lead.outrun, g.lead.changeIndex = g.trailsWorld(), g.lead.inherited+1
 		if len(g.log.entries) > 0 {
 			h.stats.Elections++

@@ -338,3 +338,21 @@ func TestFollowerWithASlowDiskCostsItsLeaderLittle(t *testing.T) {
 		t.Errorf("%d snapshots and %d bytes, against %d and %d with a quick disk", snapshots, bytes, usualSnapshots, usualBytes)
 	}
 }
+
+func TestReturningNodeCatchesUpAFewGroupsAtATime(t *testing.T) {
+	const groups = 100
+	c := running(t, 3, groups)
+	c.entrySize = 1000
+	c.isolate(3, true, true)
+	c.run(2 * time.Second)
+	c.isolate(3, false, false)
+	var most int
+	for range 15 {
+		c.sentBytes = 0
+		c.run(testEpoch)
+		most = max(most, c.sentBytes)
+	}
+	if missed := groups * 20 * c.entrySize; most > missed/2 || !c.whole() {
+		t.Errorf("%d of the %d missed bytes were sent in one epoch, and whole is %v", most, missed, c.whole())
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/tidegate/internal/actor"
 	"example.com/tidegate/internal/store"
 )
 
@@ -39,6 +40,7 @@ type Host struct {
 	peersStale bool   // a group's members have changed
 	items      []item // reused for each frame
 
+	catchUps           actor.Ration
 	retiring, draining bool
 	fitAt              time.Duration // when this node was last able to lead
 	ticksSinceReturn   int           // since a lead was last offered back to its preferred node

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
@@ -78,24 +76,6 @@ func (g *group) contradicts(m *pb.Message) bool {
 		return theirs != mine
 	}
 	return theirs.Term > mine.Term || !sameEra(mine.Term, m.GetTerm())
-}
-
-// mayResend lets a follower with a slow disk prompt the leader once for each of its syncs. Raft answers every
-// heartbeat's response with all that is unacknowledged, which that follower has, but cannot yet confirm.
-func (g *group) mayResend(member uint64) bool {
-	h, lead := g.host, &g.lead
-	lag := h.headerOf(nodeOf(member)).syncLag
-	if lag < slowSync {
-		return true
-	}
-	if last, resent := lead.resentAt[member]; resent && h.clock-last < lag {
-		return false
-	}
-	if lead.resentAt == nil {
-		lead.resentAt = map[uint64]time.Duration{}
-	}
-	lead.resentAt[member] = h.clock
-	return true
 }
 
 // refill answers a follower that has lost entries which it once acknowledged, and reports whether m came from one.

@@ -40,16 +40,21 @@ type Status struct {
 	Counts
 }
 
-// Status sums the station up, in one pass over its cameras.
-func (s *Station) Status(now time.Duration) Status {
+// Outline is the part of Status that the ledger gives at a glance.
+func (s *Station) Outline(now time.Duration) Status {
 	l := &s.ledger
-	status := Status{
+	return Status{
 		Leading: s.leading, LeaderKnown: s.leaderKnown, Broken: s.broken, Seq: l.Seq, SinceEntry: now - s.watch.lastEntry,
 		InventoryVersion: l.Inventory.Version, InventoryPending: s.inventoryPending(),
 		Max: l.Inventory.Max, Floors: l.Floors(l.Time), Estimate: l.Estimate, Committed: l.Committed,
 		Limit: l.Note.Limit, Price: float64(l.Note.Price), Cameras: len(s.cameras), Counts: s.counts,
 	}
-	if l.Entries == 0 {
+}
+
+// Status sums the station up, in one pass over its cameras.
+func (s *Station) Status(now time.Duration) Status {
+	status := s.Outline(now)
+	if s.ledger.Entries == 0 {
 		return status
 	}
 	advice := s.estimator.Advise(now)
