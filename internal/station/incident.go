@@ -46,8 +46,8 @@ func (s *Station) takeRequest(now, delay time.Duration, c *camera, incident wire
 	r := &c.request
 	if incident.ID != r.id {
 		*r = request{id: incident.ID, asked: now - incident.Age, listed: r.listed, heading: r.heading}
-		r.refuseAt = max(r.asked-delay+max(refusalArrives-s.epoch.roundTrip, earliestRefusal), now+leastChance)
 		if incident.ID != 0 {
+			r.refuseAt = max(r.asked-delay+s.patience(), now+leastChance)
 			s.counts.Requests++
 			s.epoch.hurry(now)
 		}
@@ -60,6 +60,15 @@ func (s *Station) takeRequest(now, delay time.Duration, c *camera, incident wire
 	if !r.listed {
 		r.listed, s.waiting = true, append(s.waiting, c)
 	}
+}
+
+// patience is how long after a request was made it is refused. An overloaded node's timers run late, and with slow
+// disks too, waiting is more likely to miss the deadline than to end in a grant.
+func (s *Station) patience() time.Duration {
+	if s.shedding && s.config.Host.Obstacle() == replica.SlowDisks {
+		return earliestRefusal
+	}
+	return max(refusalArrives-s.epoch.roundTrip, earliestRefusal)
 }
 
 // advanceRequests refuses the requests that seem to have no answer in time. The camera heeds only the first answer.

@@ -88,6 +88,18 @@ func TestReplicaThatHasLeftItsGroupRefusesNothing(t *testing.T) {
 	}
 }
 
+func TestOverloadedReplicaWithSlowDisksRefusesEarly(t *testing.T) {
+	for _, overloaded := range []bool{false, true} {
+		r := newRig(4, 8000)
+		r.holdLog, r.obstacle = true, replica.SlowDisks
+		r.replicas[1].Shed(overloaded)
+		r.ask(r.cameras[0])
+		if r.run(270 * ms); len(r.cameras[0].refusals) > 0 != overloaded {
+			t.Errorf("overloaded %v: refusals %v", overloaded, r.cameras[0].refusals)
+		}
+	}
+}
+
 func TestRequestThatWasHeldUpIsStillRefusedInTime(t *testing.T) {
 	r := newRig(4, 8000)
 	c := r.cameras[0]
