@@ -46,3 +46,13 @@ still caught by the first rule. One run of a similar outage then had no claim.
 
 A refusal was at first sent at a fixed 320 ms. Over a round trip of 148 ms that left time for one datagram, and one of 4,500 random
 scenarios lost it. It is now timed to arrive at 400 ms, and repeated every 15 ms.
+
+## Two more from a stricter checker
+
+Both are from torture's seed 5826, once the checker no longer excused a station that was moving.
+
+- A replica that the move had removed refused a camera with `no_majority`, which was true only of itself. A replica that
+  does not vote now leaves the answer to the others.
+- A leader that reached no camera lasted 2.4 s after its followers could hear them. A follower waits until a camera has
+  reported by one route for 300 ms, and a lost camera's direct copy, once a second, restarted that wait. The relay's copy of the same
+  report now undoes the restart, and the claim came after 0.7 s.
