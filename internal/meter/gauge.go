@@ -10,16 +10,14 @@ import (
 const (
 	// clockJump is how far a sender's delay must be from the link's to count as a new clock rather than a new queue.
 	clockJump = 20 * time.Millisecond
-	// offsetGain is the share of its error by which each packet corrects its sender's offset, which follows drift.
-	// A sender that is seldom heard corrects more, so that no error outlasts offsetMemory.
-	offsetGain   = 32
-	offsetMemory = 2 * time.Second
 	// forgetAfter is how long a sender may be silent before its clock has to be placed again.
 	forgetAfter = 5 * time.Second
 	// maxSenders bounds the memory that stray traffic can take.
 	maxSenders = 1 << 16
 	// longestLoss is the longest gap in a counter that is taken for loss rather than a restart.
 	longestLoss = 1000
+	// stalestLoss is the longest silence after which a gap in a counter is still news, and not from before a pause.
+	stalestLoss = time.Second
 	// furthestOvertaken is the longest step back that is taken for a late or repeated packet.
 	furthestOvertaken = 16
 )
@@ -42,6 +40,7 @@ type gauge struct {
 
 	last        Arrival
 	delay       time.Duration // of last
+	turn        turn          // of last's sender
 	watchedFrom time.Duration // without a break
 
 	reading  capacity.Reading
@@ -66,7 +65,8 @@ func (g *gauge) add(a Arrival) {
 		s = &sender{offset: a.At - a.Sent - g.delay, counter: a.Counter - 1}
 		g.senders[a.Source] = s
 	}
-	watched := g.place(s, a) && s.heard >= g.watchedFrom
+	delay, known := g.place(s, a)
+	watched := known && s.heard >= max(g.watchedFrom, a.At-stalestLoss)
 	switch step := int(int16(a.Counter - s.counter)); {
 	case !watched || step > longestLoss || step < -furthestOvertaken:
 		s.counter = a.Counter
@@ -78,28 +78,28 @@ func (g *gauge) add(a Arrival) {
 	g.spacing.add(g.last, a)
 	g.reading.Packets++
 	g.reading.Bytes += int(a.Size)
-	g.delaySum += g.delay
+	g.delaySum += delay
 	g.last = a
 }
 
-// place works out the link's delay from a packet, and reports whether its sender's clock is the one known.
-func (g *gauge) place(s *sender, a Arrival) bool {
+// place works out the link's delay from a packet, and reports whether its sender's clock is the one known. Where senders
+// alternate, the delay is the median of the last three, so that one wrong offset does not show.
+func (g *gauge) place(s *sender, a Arrival) (delay time.Duration, known bool) {
 	change := a.At - a.Sent - s.offset - g.delay
-	// In a shared queue the delay grows by no more than the time between two arrivals. It can fall at any speed, and
-	// a false fall does no harm, since it only moves the scale's zero.
-	if change > a.At-g.last.At+clockJump || change.Abs() > forgetAfter {
+	// In a shared queue the delay grows by no more than the time between two arrivals. It can fall at any speed. But
+	// the last sender's fall may have been false, and placing the next by it would spread the error to all.
+	if change+min(g.turn.change, 0) > a.At-g.last.At+clockJump || change.Abs() > forgetAfter {
 		s.offset += change
-		return false
+		g.turn = turn{}
+		return g.delay, false
 	}
-	if s.heard >= g.watchedFrom && change.Abs() < clockJump {
-		gain := time.Duration(offsetGain)
-		if silence := a.At - s.heard; silence > offsetMemory/offsetGain {
-			gain = max(offsetMemory/silence, 2)
-		}
-		s.offset += change / gain
+	delay = g.delay + change
+	if s != g.turn.sender {
+		delay = g.delay - g.turn.end(change)
+		g.turn = turn{sender: s, change: change, silence: a.At - s.heard}
 	}
 	g.delay += change
-	return true
+	return delay, true
 }
 
 // take ends a reading.

@@ -67,6 +67,31 @@ func TestACameraThatStartsOrRebootsInAQueueDoesNotHideIt(t *testing.T) {
 	s.wantDelay(t, 60*ms, 50*ms)
 }
 
+func TestOneWrongOffsetNeitherShowsNorSpreads(t *testing.T) {
+	s := newSenders(10)
+	s.rounds(50, 10*ms)
+	s.clocks[3] += 30 * ms
+	for range 20 {
+		if reading, _ := s.rounds(1, 10*ms); reading.Delay.Abs() > ms/2 {
+			t.Fatalf("the delay reads %v, want 0", reading.Delay)
+		}
+	}
+}
+
+func TestAQueueThatFillsBendsNoOffsetHoweverFewPacketsArrive(t *testing.T) {
+	g := newGauge()
+	var sent, delay time.Duration
+	for i := range 200 {
+		if sent += 30 * ms; i >= 50 && i < 75 {
+			delay += 15 * ms
+		}
+		g.add(Arrival{At: sent + delay, Sent: sent, Source: uint32(i % 40), Size: 1200, Counter: uint16(i / 40)})
+		if (g.delay - delay).Abs() > ms/2 {
+			t.Fatalf("at packet %d the delay reads %v, want %v", i, g.delay, delay)
+		}
+	}
+}
+
 func TestABacklogThatArrivesAtOnceIsNotANewClock(t *testing.T) {
 	g := newGauge()
 	g.add(Arrival{Size: 1200})
@@ -90,6 +115,10 @@ func TestGapsInCountersAreLossUnlessNobodyWatched(t *testing.T) {
 	s.gauge.interrupt(s.now)
 	if _, lost := s.rounds(5, 0); lost != 0 {
 		t.Errorf("lost %d across a blind spell", lost)
+	}
+	s.now, s.counters[3] = s.now+2*stalestLoss, s.counters[3]+5
+	if _, lost := s.rounds(5, 0); lost != 0 {
+		t.Errorf("lost %d from before a pause", lost)
 	}
 }
 
