@@ -117,11 +117,15 @@ func (f *fallback) allowedAt(t time.Duration) (rate float64) {
 // never justify more than a meter found.
 func (f *fallback) advise(now time.Duration) (capacity, want float64) {
 	capacity, want = f.capacity, f.capacity
+	onSite, climb := f.roundTrip < lanRoundTrip, blindClimb
 	if f.tracker != nil {
 		capacity, want = float64(f.report.Capacity), float64(f.report.Want)
+		if !onSite {
+			climb = guardedClimb
+		}
 	}
-	most := f.ceiling.at(now)
-	if f.metered && f.roundTrip < lanRoundTrip {
+	most := f.ceiling.at(now, climb)
+	if f.metered && onSite {
 		const margin = 0.99
 		most = min(most, margin*f.capacity)
 	}

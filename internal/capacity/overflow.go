@@ -16,8 +16,10 @@ const (
 	overflowEchoes = time.Second
 	// overflowCut is the share of the rate that is kept. Loss shows only when the queue is full, and the cut must drain it.
 	overflowCut = 0.55
-	// ceilingClimb is the share by which the ceiling rises in a second.
-	ceilingClimb = 0.03
+	// The shares by which the ceiling rises in a second: where only the next overflow can stop it, and where the delay
+	// of cameras' reports will.
+	blindClimb   = 0.03
+	guardedClimb = 0.25
 )
 
 // ceiling bounds the rate after video was lost while the meter was silent. Nodes on site can learn nothing else of the link.
@@ -48,9 +50,9 @@ func (e *Estimator) VideoLost(now time.Duration, camera *Transit) {
 	}
 }
 
-func (c *ceiling) at(now time.Duration) float64 {
+func (c *ceiling) at(now time.Duration, climb float64) float64 {
 	if c.rate == 0 {
 		return math.Inf(1)
 	}
-	return c.rate * math.Exp(ceilingClimb*max(now-c.cutAt-overflowEchoes, 0).Seconds())
+	return c.rate * math.Exp(climb*max(now-c.cutAt-overflowEchoes, 0).Seconds())
 }

@@ -35,3 +35,23 @@ func TestLostVideoCutsOnlyWithoutAMeterAndOnManyCamerasWord(t *testing.T) {
 		}
 	}
 }
+
+func TestTheCeilingClimbsQuicklyOnlyWhereReportsCrossTheUplink(t *testing.T) {
+	for roundTrip, want := range map[time.Duration]lease.Rate{ms / 2: 175_000, 20 * ms: 272_000} {
+		e := offered(station)
+		e.RoundTrip(roundTrip)
+		e.Meter(0, steady(1, ms, 300_000))
+		cameras := make([]Transit, station.Floors/lease.Floor)
+		for now := 500 * ms; now <= 4*time.Second; now += 20 * ms {
+			e.CameraReport(now, &cameras[0], time.Hour)
+			for camera := range cameras {
+				if now == time.Second {
+					e.VideoLost(now, &cameras[camera])
+				}
+			}
+		}
+		if fill := e.Advise(4 * time.Second).Fill; fill < want*95/100 || fill > want*105/100 {
+			t.Errorf("%v away, the fill is %d three seconds after a cut, want %d", roundTrip, fill, want)
+		}
+	}
+}
