@@ -94,7 +94,9 @@ func (t *Tracker) followSpeed() {
 	}
 	t.hidden = max(t.hidden, -0.03*t.speed.rate) // a burst that was held up elsewhere can outrun the wire
 	if t.queued == 0 {
-		t.capacity = max(t.capacity, t.speed.low-t.hidden)
+		// Jitter squeezes packets together, and the narrowest spacings count, so a speed never yet proven is discounted.
+		squeeze := min(t.history.noise/jitterSpan, 1)
+		t.capacity = max(t.capacity, min(t.speed.low-t.hidden, t.proven), t.speed.low*(1-squeeze*squeeze/2)-t.hidden)
 	}
 	// A fall can wait to be seen twice: if it matters, a queue shows it.
 	t.capacity = max(min(t.capacity, max(t.speed.high, t.history.over(2*bluntWindow).speed)-t.hidden), 0)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 )
@@ -199,8 +200,20 @@ func mishap(random *rand.Rand) rig {
 
 var mishaps = flag.Uint64("mishaps", 150, "how many seeds of random trouble to play")
 
+// hardMishaps are always played, since each has shown a fault.
+var hardMishaps = []uint64{
+	3366, 4887, 9109, 9251, 9317, // senders' offsets disagree, and keep a station paused
+	4391, 8065, 9641, // an error in the base delay passes for the target
+	2765,       // a full buffer passes for the base delay
+	6072, 7716, // near the limits
+}
+
 func TestNoTroubleLeavesTheLinkIdleOrSwamped(t *testing.T) {
+	seeds := slices.DeleteFunc(slices.Clone(hardMishaps), func(seed uint64) bool { return seed < *mishaps })
 	for seed := range *mishaps {
+		seeds = append(seeds, seed)
+	}
+	for _, seed := range seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			r := mishap(rand.New(rand.NewPCG(seed, 0)))

@@ -10,6 +10,8 @@ const (
 	// The time between soundings doubles while they confirm the base delay, and halves when they move it.
 	shortestRest = 1.0
 	longestRest  = 24.0
+	// retryRest is the longest time after a sounding that found nothing.
+	retryRest = 2.0
 	// suspiciousRest is the time between soundings while the capacity falls for no proven reason.
 	suspiciousRest = 0.3
 	// stubbornAfter is how long a queue may stay well above its target before it is sounded.
@@ -40,10 +42,14 @@ type soundings struct {
 	lastBase    float64 // the base delay when the last began
 	confirmed   float64 // when the base delay last was
 	provenBase  float64 // as a long look last found it
+	found       finding // by the last that touched bottom
 	believed    belief  // the best since the last
 	idle        float64 // when cameras last left the link idle
 	tamed       float64 // when the queue was last near its target
 }
+
+// finding is a base delay, and the margin at the time, which is about how exact it is.
+type finding struct{ base, margin float64 }
 
 // sound starts, follows and ends soundings.
 func (t *Tracker) sound() {
@@ -58,11 +64,28 @@ func (t *Tracker) sound() {
 		past.tamed = t.now
 	}
 	past.believed = belief{max(past.believed.capacity, t.plan), min(past.believed.hidden, t.hidden)}
+	if t.base < past.found.base-t.margin()/2 || t.margin() < 0.7*past.found.margin {
+		past.rest = shortestRest // the base delay may be off by enough to pass for the target, which stops probes
+	}
 	due := t.now > max(past.ended, past.idle)+past.rest
 	stubborn := t.now > max(past.ended, past.tamed)+stubbornAfter
-	if due || stubborn || t.now > past.ended+suspiciousRest && t.pressed() && t.suspect() {
+	suspicious := t.now > past.ended+suspiciousRest && t.pressed() && t.suspect()
+	if (due || stubborn || suspicious || t.uncovered() > 0) && !t.climbing() {
 		t.startSounding(due)
 	}
+}
+
+// uncovered is how much queue has proved to be hidden in the base delay since the last sounding began. More may be.
+func (t *Tracker) uncovered() float64 {
+	if fall := t.soundings.lastBase - t.base; fall > t.margin() {
+		return fall
+	}
+	return 0
+}
+
+// climbing reports whether probes are still finding more, which shows that no queue stands.
+func (t *Tracker) climbing() bool {
+	return !t.pressed() && t.slack > 0.5 && t.lately.arrived > 1.1*t.history.over(longestSpan).arrived
 }
 
 // watchIdleLink takes the base delay from a link that cameras leave idle, which makes soundings needless.
@@ -80,7 +103,7 @@ func (t *Tracker) watchIdleLink() {
 
 func (t *Tracker) startSounding(due bool) {
 	past := &t.soundings
-	cut := max(min(0.06+10*t.history.noise, 0.2), -t.steer()/2)
+	cut := max(min(0.06+10*t.history.noise, 0.2), -t.steer()/2, min(t.uncovered()/drainTime, deepestDrain))
 	before := t.glance(cut)
 	if before.rise > 0.3*cut*before.span || t.losses.overflowing(t.lately) {
 		return // the capacity is not known yet
@@ -120,7 +143,7 @@ func (t *Tracker) followSounding(s *sounding) {
 	plausible := min(t.base+clockDrift*(t.now-past.confirmed), past.provenBase+mostUnproven) + t.margin()/3
 	switch {
 	case t.now > s.deadline || delay > s.lowest+t.target()+t.margin()/3 || t.losses.overflowing(t.lately):
-		t.sounding, past.ended = nil, t.now // not obeyed, or overtaken by a drop
+		t.sounding, past.ended, past.rest = nil, t.now, min(past.rest, retryRest) // not obeyed, or overtaken by a drop
 	case t.queue < t.margin()/4 && !s.thorough:
 		// The cut goes on for as long as the news takes, which uncovers a base delay that is lower than was thought.
 		t.touchBottom(t.base)
@@ -169,6 +192,6 @@ func (t *Tracker) touchBottom(base float64) {
 	if base > t.base+t.margin()/2 {
 		past.rest = shortestRest
 	}
-	past.ended, past.confirmed, past.believed = t.now, t.now, t.belief
+	past.ended, past.confirmed, past.believed, past.found = t.now, t.now, t.belief, finding{base, t.margin()}
 	t.sounding, t.base, t.queue, t.queued = nil, base, 0, 0
 }

@@ -73,7 +73,8 @@ func (t *Tracker) want() float64 {
 	}
 	// A probe adds to what arrives, so cameras that do not use it stop it. It grows the longer it goes well, and
 	// comes to hold a floor or two, since paused cameras come back whole.
-	share := min(t.slack*t.slack, mostProbe)
+	// It is bolder while it could not reach half of what the link has lately carried.
+	share := min(t.slack*t.slack, max(mostProbe, min(t.proven/2/t.lately.arrived, boldestStep)-1))
 	floors := min(4*t.slack*t.slack, 2.5) * float64(lease.Floor)
 	probe := t.lately.arrived + max(t.lately.arrived*share, floors)
 	if t.speed.rate > 0 {

@@ -14,6 +14,10 @@ const (
 	longestSilence = 3.0
 	// leastMargin is the queue that keeps a quiet link busy, if its buffer is not too small for that.
 	leastMargin = 0.005
+	// On a slow link the margin is the time that a few packets take, up to widestMargin.
+	marginPackets = 3
+	widestMargin  = 0.040
+	packetKbit    = 9.6
 
 	// Reports go out at multiples of reportEvery, so that those of a meter's stations wake a node together, and at
 	// once when the rate to send at changes by the share news.
@@ -116,8 +120,12 @@ func (t *Tracker) measureQueue() {
 	}
 }
 
-// margin is a queue that can be told from jitter.
-func (t *Tracker) margin() float64 { return min(leastMargin, t.losses.buffer/4) + 0.8*t.history.noise }
+// margin is a queue that can be told from jitter, and from a few packets that met by chance. It widens as the plan
+// falls, so a small error in the base delay cannot hold a station at its last cameras.
+func (t *Tracker) margin() float64 {
+	packets := min(marginPackets*packetKbit/(t.plan+1), widestMargin)
+	return max(min(leastMargin, t.losses.buffer/4), packets) + 0.8*t.history.noise
+}
 
 // pressed reports whether the queue is long enough for a fall in arrivals to be put down to the link.
 func (t *Tracker) pressed() bool { return t.queued > 0 && t.queue > 0.6*t.margin() }
@@ -126,7 +134,7 @@ func (t *Tracker) describe(now time.Duration) Report {
 	h, report := &t.history, Report{Run: t.told.Run, At: now}
 	recent, want, queue := h.over(reportEvery.Seconds()), t.want(), t.queue
 	// Silence is a dead link or dead cameras. It calls for a brake, but proves nothing about the capacity.
-	const packetKbit, missed = 9.6, 12
+	const missed = 12
 	if silence := t.now - h.back(0).at; silence > bluntWindow/2+h.noise+missed*packetKbit/recent.arrived {
 		fade := jitterSpan / (jitterSpan + silence)
 		want, queue, recent.arrived = want*fade, queue+silence, recent.arrived*fade
