@@ -94,12 +94,19 @@ func (t *Tracker) followSpeed() {
 	}
 	t.hidden = max(t.hidden, -0.03*t.speed.rate) // a burst that was held up elsewhere can outrun the wire
 	if t.queued == 0 {
-		// Jitter squeezes packets together, and the narrowest spacings count, so a speed never yet proven is discounted.
-		squeeze := min(t.history.noise/jitterSpan, 1)
-		t.capacity = max(t.capacity, min(t.speed.low-t.hidden, t.proven), t.speed.low*(1-squeeze*squeeze/2)-t.hidden)
+		t.capacity = max(t.capacity, min(t.speed.low-t.hidden, t.proven), t.surestSpeed()-t.hidden)
 	}
 	// A fall can wait to be seen twice: if it matters, a queue shows it.
 	t.capacity = max(min(t.capacity, max(t.speed.high, t.history.over(2*bluntWindow).speed)-t.hidden), 0)
+}
+
+// surestSpeed is as much of the wire's speed as may raise the capacity above all that has arrived. A slow link times
+// few packets in a reading, and jitter squeezes some of them together.
+func (t *Tracker) surestSpeed() float64 {
+	const packets = 100
+	lasting := min(t.speed.low, t.history.over(packets*packetKbit/t.lately.arrived).speed)
+	squeeze := min(t.history.noise/jitterSpan, 1)
+	return lasting * (1 - squeeze*squeeze/2)
 }
 
 func (t *Tracker) raiseTo(arrived float64) {
