@@ -36,6 +36,23 @@ On 30 scenarios that played no part in the choice (from 201 up), the three colum
 17.4 and 2.3; `weighted` loses 9.0. With a meter nothing changed beyond noise (`drop` −0.13 both ways, `measured` 0.61
 and 0.66, `overload` 0.64 and 0.61).
 
+## The climb at central nodes
+
+Small blind stations stayed the worst of the sweep. A trace showed why: one drop brought two cuts, to 30%, and the station
+then climbed at 3% a second for the rest of the blind spell, while its reports showed an empty queue. Mean accuracy lost
+over 152 generated scenarios of up to 150 cameras (from 5121 up), central, blind for 20 s, with the estimator's other
+changes of that time in place:
+
+| climb in a second | 3% | 10% | **25%** | 60% | 300% |
+| --- | --: | --: | --: | --: | --: |
+| lost | 5.17 | 3.79 | 3.45 | 3.62 | 3.63 |
+| of that, to late and lost frames | 1.07 | 1.13 | 1.30 | 1.54 | 1.67 |
+
+Before any of those changes it was 4.91. The mean moves by about 0.2 with any change, and single scenarios by ten points.
+
+We expected more from starting the stand-in tracker with the history of reports gathered while the meter spoke, since it
+needs eight rounds to say anything and takes a first drop for jitter. That gave 3.50 against 3.39, so we left it out.
+
 ## What remains
 
 This is a way to survive, not to do well: the ceiling finds the link only by overflowing it. Heavy random loss of video

@@ -50,8 +50,8 @@ station of each kind, without events. **Generated** is the mean over the 104 of 
 
 The closed-loop test in `internal/capacity` draws ten seconds of random trouble (drops, cross traffic, steps of delay, a
 blind meter, drifting and coarse clocks) and demands 93% of the link and a short queue five seconds later. An estimator
-that scored well on every shipped scenario failed about 100 of its first 1,500 seeds, when the test asked only for 90%. The
-present one still fails 11 of 12,000; see [rare slow recoveries](#rare-slow-recoveries).
+that scored well on every shipped scenario failed about 100 of its first 1,500 seeds, when the test asked only for 90%. A
+later one failed 11 of 12,000; see [rare slow recoveries](#rare-slow-recoveries).
 
 | what we believed | what happened | now |
 | --- | --- | --- |
@@ -67,15 +67,49 @@ present one still fails 11 of 12,000; see [rare slow recoveries](#rare-slow-reco
 
 ## Rare slow recoveries
 
-`go test ./internal/capacity -run TestNoTrouble -mishaps 12000` fails these seeds; the suite plays the first 150. The link
-is healthy from 14 s on, so they are faults of the estimator, not of the test. The nine that were played on all recovered.
+`go test ./internal/capacity -run TestNoTrouble -mishaps 12000` failed 11 seeds, which the suite now always plays. The link
+is healthy from 14 s on, so they were faults of the estimator. None of the 12,000 fails now, nor any of the next 12,000,
+which played no part in the work. We found each cause by printing the tracker's state, and for the first, every packet.
 
-| seeds | what happens | over by |
+| seeds | what happened | cause | now |
+| --- | --- | --- | --- |
+| 3366, 4887, 9109, 9251, 9317 | Nearly all cameras stayed paused on an empty link, for up to 8 s. | With few packets, senders' offsets came to differ by over 20 ms, which was never corrected. A low one made the next sender look like a new clock, so the error spread. The lowest became the base, and the rest a queue. | The delay is the median of three senders. An offset is corrected only by what the next sender takes back. The margin is at least three packets. |
+| 4391, 8065, 9641 | Small stations stayed at 67 to 90% for 12 s. | A base found in noise was off by about the target, so no probe began. Soundings that failed had doubled the rest to 24 s. | A failed sounding, a fall of the base or a fall of the margin brings the next within 2 s. |
+| 2765 | 570 ms of queue took 11 s to drain. | A full buffer had passed for the base. Each sounding cut 7% and gave up after 1.2 s. | A fall of the base starts one at once, as deep as the fall. |
+| 7716 | 109 ms of queue under 15 ms of jitter. | Jitter made the wire's speed read up to 45% high. | A speed above all that has arrived is discounted for jitter, and must last for 100 packets. |
+
+Seed 6072 passed along the way, and we did not trace it.
+
+### Options
+
+Failing seeds, and how many still had pauses between 16 and 19 s, of seeds 7000 to 9999. Those include six of the eleven.
+
+| the gauge | fail | paused |
+| --- | --: | --: |
+| as it was | 6 | 149 |
+| correct large disagreements too, by at most 20 ms | 5 | 175 |
+| the same, unbounded | 33 | 269 |
+| correct only what the next sender takes back | 11 | 197 |
+| and place no sender by another's fall | 14 | 226 |
+| **and read the median of three** | 2 | 153 |
+| the median only for changes above 5 ms | 1 | 164 |
+| as it was, but bolder probes far below what is proven | 4 | 64 |
+
+We first blamed the missing correction, and were wrong: correcting more made offsets absorb real changes of the queue. A
+better correction alone was worse too, since one low reading is enough to move the base. It has to be hidden.
+
+| also tried | result | kept |
 | --- | --- | --- |
-| 3366, 4887, 9109, 9251, 9317 | After a deep overload, all but one or two cameras stay paused on an empty link. In 4887, 2% of it is used for 8 s, while the tracker sees a queue of 20 to 29 ms that is not there. | 21 to 24 s |
-| 4391, 8065, 9641 | Five to nine cameras use 67 to 90% of the link. The tracker sees 9 to 16 ms of queue, and apparently takes it for its target, so does not probe. | 27 s |
-| 2765 | A full buffer passes for the base delay. The queue takes 11 s to fall from 570 ms, while the tracker mostly sees none. | 25 s |
-| 6072, 7716 | Near misses: 90 to 93% used, and 109 ms of queue under 15 ms of jitter. | not played on |
+| Soundings that are not due halve the rest, reset it, or leave it. | 4 of 3,000 fail with each. With the last, a flapping link with lagging encoders lost 1.03, against 0.15. | no |
+| Without the rule on a fall of the margin. | 8 of 6,000 fail, against 0. | the rule |
+| Add 1, 2 or 4 packets to the margin. | 3, 2 and 11 of 6,000 fail, against 6. Taking the greater of 5 ms and three packets failed 2 of 12,000 against 1 for adding two, but leaves faster links alone. | the greater |
+| Believe speeds only at half as much jitter. | Ends the overshoots, but small stations' mean longest time under the oracle is 326 ms, against 300. | no |
+| Discount every speed for jitter. | Lost on `jitter`, `measured` and `overload` rose by 0.03 to 0.04, over several seeds. | only above what is proven |
+| Go above what is proven only as the queue stays short. | A rising link lost 0.37, against 0.22. | no |
+| No sounding while a probe climbs. | Below 85% between 16 and 19 s: 197 of 12,000, against 229. | yes |
+
+These are rare faults, and the sweep hardly sees them: scenarios 5001 to 5120 lose 1.05% before and after, and 450 further
+ones of up to 150 cameras 1.31%. The worst of the 120 went from 12.3 to 13.2, and it now pauses needlessly too.
 
 The fixed tests' limits lie a little beyond the worst of 24 seeds of the rig's own dice. They are far stricter than the
 design, so that they notice a change. The exception is the 40 ms for a sudden drop, which is the goal itself: the worst is 39.9.
@@ -93,4 +127,8 @@ then, and 0.4% once the delay was kept on a common scale rather than above each 
 - A drop to a third for 150 ms, every 3 s, loses 4.5% (`weighted`: 5.3). Waiting it out would be cheaper than braking,
   but nothing tells it from a lasting drop in time.
 - Three cameras on a raw cellular trace that is often below their floors lose about 40% (`weighted`: 73).
+- A 2 ms buffer loses about 7%, nearly all to overflow on a link that is kept full. It needs headroom, which we did not try.
+- When cross traffic leaves 10 of 250 Mbps for 4 s, its queue drains for all that time, and the station is 4.6 s under the oracle.
+- Encoders that lag cost small stations about a point on average, mostly in late frames after repeated drops.
+- With the capacity within 1% of the floors, a full buffer can stand without pauses, and pass for the base (scenario 5706).
 - Pauses end a round trip after the link returns, so a strict count of needless pauses is never zero after an overload.
