@@ -48,7 +48,7 @@ changes of that time in place:
 | lost | 5.17 | 3.79 | 3.45 | 3.62 | 3.63 |
 | of that, to late and lost frames | 1.07 | 1.13 | 1.30 | 1.54 | 1.67 |
 
-Before any of those changes it was 4.91. The mean moves by about 0.2 with any change, and single scenarios by ten points.
+Before any of those changes it was 4.91, and after the last of them 3.69. The mean moves by about 0.2 with any change, and single scenarios by ten points.
 
 We expected more from starting the stand-in tracker with the history of reports gathered while the meter spoke, since it
 needs eight rounds to say anything and takes a first drop for jitter. That gave 3.50 against 3.39, so we left it out.

@@ -69,7 +69,7 @@ later one failed 11 of 12,000; see [rare slow recoveries](#rare-slow-recoveries)
 
 `go test ./internal/capacity -run TestNoTrouble -mishaps 12000` failed 11 seeds, which the suite now always plays. The link
 is healthy from 14 s on, so they were faults of the estimator. None of the 12,000 fails now, nor any of the next 12,000,
-which played no part in the work. We found each cause by printing the tracker's state, and for the first, every packet.
+which played no part in the work and of which 16 failed before. We found each cause by printing the tracker's state, and for the first, every packet.
 
 | seeds | what happened | cause | now |
 | --- | --- | --- | --- |
@@ -105,11 +105,12 @@ better correction alone was worse too, since one low reading is enough to move t
 | Add 1, 2 or 4 packets to the margin. | 3, 2 and 11 of 6,000 fail, against 6. Taking the greater of 5 ms and three packets failed 2 of 12,000 against 1 for adding two, but leaves faster links alone. | the greater |
 | Believe speeds only at half as much jitter. | Ends the overshoots, but small stations' mean longest time under the oracle is 326 ms, against 300. | no |
 | Discount every speed for jitter. | Lost on `jitter`, `measured` and `overload` rose by 0.03 to 0.04, over several seeds. | only above what is proven |
+| Discount right from what is proven, not from a tenth above. | `overload` lost 0.541 over 60 seeds, against 0.526 both before and with the tenth. | the tenth |
 | Go above what is proven only as the queue stays short. | A rising link lost 0.37, against 0.22. | no |
 | No sounding while a probe climbs. | Below 85% between 16 and 19 s: 197 of 12,000, against 229. | yes |
 
-These are rare faults, and the sweep hardly sees them: scenarios 5001 to 5120 lose 1.05% before and after, and 450 further
-ones of up to 150 cameras 1.31%. The worst of the 120 went from 12.3 to 13.2, and it now pauses needlessly too.
+These are rare faults, and the sweep hardly sees them: scenarios 5001 to 5120 lost 1.05% before and 1.07 after, and 450 further
+ones of up to 150 cameras 1.31% both times. The worst of the 120 went from 12.3 to 13.2, and it now pauses needlessly too.
 
 The fixed tests' limits lie a little beyond the worst of 24 seeds of the rig's own dice. They are far stricter than the
 design, so that they notice a change. The exception is the 40 ms for a sudden drop, which is the goal itself: the worst is 39.9.
@@ -127,8 +128,8 @@ then, and 0.4% once the delay was kept on a common scale rather than above each 
 - A drop to a third for 150 ms, every 3 s, loses 4.5% (`weighted`: 5.3). Waiting it out would be cheaper than braking,
   but nothing tells it from a lasting drop in time.
 - Three cameras on a raw cellular trace that is often below their floors lose about 40% (`weighted`: 73).
-- A 2 ms buffer loses about 7%, nearly all to overflow on a link that is kept full. It needs headroom, which we did not try.
-- When cross traffic leaves 10 of 250 Mbps for 4 s, its queue drains for all that time, and the station is 4.6 s under the oracle.
+- A 2 ms buffer loses 5 to 7%, nearly all to overflow on a link that is kept full. It needs headroom, which we did not try.
+- When cross traffic leaves 10 of 250 Mbps for 4 s, its queue drains for all that time, and the station is 4.5 s under the oracle.
 - Encoders that lag cost small stations about a point on average, mostly in late frames after repeated drops.
 - With the capacity within 1% of the floors, a full buffer can stand without pauses, and pass for the base (scenario 5706).
 - Pauses end a round trip after the link returns, so a strict count of needless pauses is never zero after an overload.

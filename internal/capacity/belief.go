@@ -94,7 +94,8 @@ func (t *Tracker) followSpeed() {
 	}
 	t.hidden = max(t.hidden, -0.03*t.speed.rate) // a burst that was held up elsewhere can outrun the wire
 	if t.queued == 0 {
-		t.capacity = max(t.capacity, min(t.speed.low-t.hidden, t.proven), t.surestSpeed()-t.hidden)
+		const faded = 1.1 // what is proven has shrunk since the link last carried it
+		t.capacity = max(t.capacity, min(t.speed.low-t.hidden, faded*t.proven), t.surestSpeed()-t.hidden)
 	}
 	// A fall can wait to be seen twice: if it matters, a queue shows it.
 	t.capacity = max(min(t.capacity, max(t.speed.high, t.history.over(2*bluntWindow).speed)-t.hidden), 0)
