@@ -42,11 +42,9 @@ second, and wall clocks stepped by up to an hour. The other four promises held. 
   requests, so followers claimed the lead and answered `no_leader` meanwhile. Starved cameras now report less often, and a
   request that outlasts a leader is blamed on that leader.
 
-## What is not shown
+## Stand-ins
 
-No more machines were to be had after those runs, not even five when d0b9776 was ready. So **the run with outside faults
-has not been repeated since the fixes, and neither `national` nor 115,000 cameras has been run.** These stand-ins ran on one
-quiet machine of 32 cores:
+For some hours no machines were to be had, so these ran on one quiet machine of 32 cores:
 
 | Run | Before (a79d43f) | After (55c6eae) |
 | --- | --- | --- |
@@ -55,16 +53,54 @@ quiet machine of 32 cores:
 
 The first does not reproduce the violation, so it does not prove the fix. It does show that needless claims remained: a
 follower waited a fixed 170 ms for a request's commit, and two rounds of a busy leader take about that long. Since d0b9776 a
-new leader [gets time to settle](useless-leader.md#a-new-leader-is-slow-not-deaf), which is also untried on several machines.
+new leader [gets time to settle](useless-leader.md#a-new-leader-is-slow-not-deaf).
 The second is easier than the failed run, as its "before" column shows, and its lag makes its timings unreliable.
+
+## Outside faults again
+
+With machines again, the same 200 s on 988aabd held all five promises: 2,714 requests, seven losses of power, three partitions, one and
+then all disks capped, stepped clocks; allowance 7.8 ms. That would have done, but ten times the fleet under the same faults did not
+hold. [overload.md](overload.md) has the causes.
+
+| 115,000 cameras, 27,140 requests | `incident` broken | granted | lost, % | unleased, camera-seconds |
+| --- | --: | --: | --: | --: |
+| 988aabd | 72 | 23,260 | 4.98 | 657,000 |
+| 29cc117, no snapshot storm | 20 | 23,228 | 4.37 | 633,000 |
+| 3d99206 | 0 | 23,754 | 4.55 | 682,000 |
+
+Each row is one run, and the last had other machines. Most of the loss is the times without a majority.
+
+The first run also showed a wrong figure: 0.28 cores for the controllers. A machine that had joined again divided its CPU time by the
+whole run.
+
+## `national`
+
+Twelve nodes of 4 cores, and 23 station machines of 8, which is all that would start. One run each.
+
+| | lost, % | granted | slowest answer, ms | longest lapse, ms | peak queue, ms | cores | lag, ms |
+| --- | --: | --: | --: | --: | --: | --: | --: |
+| 29cc117, seed 101 | 0.03 | 3,869 of 3,960 | 397 | 725 | 213 | 14.2 | 6.8 |
+| 3d99206, seed 102 | 0.01 | 3,960 of 3,960 | 271 | 457 | 196 | 14.0 | 7.7 |
+
+Ninety of the first run's refusals were at one hub, whose election took 420 ms. One of its two survivors was on the slowest machine, where the
+loop stalled for 130 to 170 ms six times in the run, mostly while history forced stations' backlogs through one thread. That is mended, but the
+second run had other machines, so the pair proves little.
+
+The harness gave out before the nodes did. It takes 0.45 cores for 1,000 cameras. With 8,200 cameras on 8 cores its lag was 2 ms, and with 11,000 it was 7.
+In the first run two machines were late on 14 and 15% of their ticks, and half of the rest on less than 1%.
+
+Nodes drop datagrams in the first second of a run, when all cameras boot at once: 48,000 on the one node that I watched. No lease
+exists yet, and cameras repeat themselves.
 
 ## Growth
 
-| Three nodes | Cores for 10,000 cameras | MB for 1,000 cameras |
+| Three nodes, unless stated | Cores for 10,000 cameras | MB for 1,000 cameras |
 | --- | --: | --: |
 | 11,500 cameras (f595ae1; this one with no kill, and syncs 20 ms slower from 45 s) | 0.65 | 37 |
 | 23,000 | 0.56 | 31 |
 | 34,500 | 0.54 | 28 |
 | 46,000 | 0.59 | 26 |
+| 11,500 on virtual machines of 4 cores (988aabd) | 0.67 | 37 |
+| 115,000 on six of them | 0.47 | 26 |
 | 20 stations of 200 (b814375, virtual machines, median of 3) | 1.30 | 60 |
 | 2 stations of 2,000 | 1.06 | 56 |
