@@ -61,3 +61,16 @@ held several.
 - Eight runs at once, at a load average over 100 on 32 cores, failed on time limits alone: answers took up to 591 ms,
   and incidents ended up to a second late, probably since the ledger clock loses time at each change of leader. Sums,
   rates, sequence numbers and confirmed changes still held. A run takes about four cores.
+
+## After the changes for overload
+
+Seeds 11 and 12 passed on fc25ab2, one run each: 7,605 cameras' requests, the slowest answered in 462 ms. That says little
+about those changes, since the audit has three nodes, quick disks and no overload. Reading them found two faults that it cannot reach.
+
+| fault | shown by |
+| --- | --- |
+| A follower with a failing disk never catches up, so it took every turn in the leader's ration (03fc69c). Another node that returned got none. | Four nodes in virtual time: 32 of 32 groups still behind after 10 s, and none without the ration. |
+| Reports that went only to the relay also put off a lost camera's next direct one (ddd6c26). | In a second outage within 8 s, the camera went direct after 1.8 s, not 1 s. |
+
+The simulator runs stations one after another, so it shows no races between them. With a goroutine for each compiled in, and
+nodes overloaded every other second, the race detector found nothing in torture's first 40 seeds.
