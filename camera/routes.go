@@ -92,7 +92,9 @@ func (r *routes) report(now time.Duration, datagram []byte, asking bool, starved
 	if lost && relayed && !asking && now < r.nextDirect {
 		return
 	}
-	r.nextDirect = now + lostDirectEvery
+	if lost {
+		r.nextDirect = now + lostDirectEvery
+	}
 	doubted := lost || starvedFor >= 0 && !r.ponged
 	if !relayed || !r.trusted || asking || doubted && r.tried {
 		for _, replica := range r.replicas.Addrs() {

@@ -21,7 +21,7 @@ turn is late, and ran the first 125 s again. No stall was in a write. The leader
 A slow follower has the entries in memory, but holds its acknowledgements until a sync ends. One missed heartbeat puts
 the leader back to the last acknowledgement, which its log of 32 entries no longer has. The sync then releases dozens of
 old acknowledgements for each group. Each moves Raft to a place that is still out of the log, and earns a snapshot.
-The follower must store each, so its next sync is slower. A leader's node did that for 38 groups at once, missed its own
+The follower must store each, so its next sync is slower. A leader's node did that for some 45 groups at once, missed its own
 heartbeats, and the other nodes did the same for it.
 
 Virtual time could not show this, since a snapshot takes no time there. It can count them: in

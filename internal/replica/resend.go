@@ -19,12 +19,13 @@ func (g *group) mayResend(member uint64) bool {
 	if g.told.leadTerm == 0 {
 		return true
 	}
-	lag := h.headerOf(nodeOf(member)).syncLag
-	if last, resent := lead.resentAt[member]; resent && lag >= slowSync && h.clock-last < lag {
+	said := h.headerOf(nodeOf(member))
+	if last, resent := lead.resentAt[member]; resent && said.syncLag >= slowSync && h.clock-last < said.syncLag {
 		return false
 	}
 	canWait := g.progress(member).State != tracker.StateReplicate && g.majority(g.upToDate)
-	if canWait && !h.catchUps.Take(h.clock, catchUpCost, catchUpBurst) {
+	// A failing disk acknowledges nothing, and so would take every turn.
+	if canWait && (said.flags&flagDiskFails != 0 || !h.catchUps.Take(h.clock, catchUpCost, catchUpBurst)) {
 		return false
 	}
 	lead.resentAt[member] = h.clock
