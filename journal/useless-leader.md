@@ -52,7 +52,8 @@ scenarios lost it. It is now timed to arrive at 400 ms, and repeated every 15 ms
 Both are from torture's seed 5826, once the checker no longer excused a station that was moving.
 
 - A replica that the move had removed refused a camera with `no_majority`, which was true only of itself. A replica that
-  does not vote now leaves the answer to the others.
+  does not vote now leaves the answer to the others. My first version went too far, and seed 19114 caught it: a leaving
+  replica was the only one with a disk, and kept silent. It now still says so when it sees no majority of the voters.
 - A leader that reached no camera lasted 2.4 s after its followers could hear them. A follower waits until a camera has
   reported by one route for 300 ms, and a lost camera's direct copy, once a second, restarted that wait. The relay's copy of the same
   report now undoes the restart, and the claim came after 0.7 s.

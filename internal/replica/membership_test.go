@@ -129,3 +129,14 @@ func TestRemovedVoterDoesNotSayThatThereIsNoMajority(t *testing.T) {
 		t.Errorf("obstacle %d", got)
 	}
 }
+
+func TestLeavingVoterStillSaysThatThereIsNoMajority(t *testing.T) {
+	c := running(t, 3, 1)
+	c.node(1).kill()
+	c.node(2).kill()
+	c.place(1, Placement{Voters: []NodeID{1, 2, c.addNode().id}})
+	c.run(time.Second)
+	if got := c.node(3).host.Obstacle(1); got != NoMajority {
+		t.Errorf("obstacle %d", got)
+	}
+}

@@ -33,7 +33,7 @@ const (
 	NoObstacle Obstacle = iota
 	NoMajority          // this replica is not part of a majority of voters that reach each other
 	SlowDisks           // a voter's disk is slow or failing, and its log or its vote may be needed
-	Outsider            // this replica does not vote, or has lost touch with a group that it is leaving, and cannot tell
+	Outsider            // it sees neither, but does not vote or has lost touch with a group that it is leaving
 )
 
 // noticeableSync is a sync time that makes up a fair share of an election.
@@ -43,13 +43,16 @@ const noticeableSync = 30 * time.Millisecond
 // ended since. A Machine may call it.
 func (h *Host) Obstacle(group uint32) Obstacle {
 	g := h.groupByID[group]
-	if g == nil || !g.votes(g.member) || g.leader == 0 && g.leaving(h.config.Node) {
+	if g == nil {
 		return Outsider
 	}
-	if g.noteObstacle(); h.clock-g.election.obstacleAt > orderly {
-		return NoObstacle
+	switch g.noteObstacle(); {
+	case h.clock-g.election.obstacleAt <= orderly && g.election.obstacle != NoObstacle:
+		return g.election.obstacle
+	case !g.votes(g.member) || g.leader == 0 && g.leaving(h.config.Node):
+		return Outsider
 	}
-	return g.election.obstacle
+	return NoObstacle
 }
 
 func (g *group) noteObstacle() {
