@@ -72,5 +72,8 @@ about those changes, since the audit has three nodes, quick disks and no overloa
 | A follower with a failing disk never catches up, so it took every turn in the leader's ration (03fc69c). Another node that returned got none. | Four nodes in virtual time: 32 of 32 groups still behind after 10 s, and none without the ration. |
 | Reports that went only to the relay also put off a lost camera's next direct one (ddd6c26). | In a second outage within 8 s, the camera went direct after 1.8 s, not 1 s. |
 
+a67f1e4 fixes both, each with a test that fails without its fix. Seeds 11 and 12 then passed on f6458b7, one run each, with no
+wrong case under any promise: 7,607 cameras' requests, the slowest answered in 462 ms.
+
 The simulator runs stations one after another, so it shows no races between them. With a goroutine for each compiled in, and
 nodes overloaded every other second, the race detector found nothing in torture's first 40 seeds.
