@@ -60,8 +60,11 @@ only 5% of top rungs change in an epoch: it must also renew whenever a limit is 
   kernel date the arrivals instead.
   On the idle machine, three runs of 60 brakes gave medians of 10.2 to 13.6 ms (worst 24.0) with one thread, and 8.1 to
   9.6 ms (worst 14.3) with three more. Inside `sim` the cameras' records still show more, and no gain: medians of 11.2 to
-  17.5 ms (worst 33) at 574c734, against 13.3 (worst 23) before. We take that for the one reading thread, which also
-  plays 2.5 Gbps of video, but did not prove it; the estimator also sent more brakes by then.
+  17.5 ms (worst 33) at 574c734, against 13.3 (worst 23) before. We took that for the one reading thread, which also
+  plays 2.5 Gbps of video. To prove it, a throw-away patch asked the kernel when each brake had arrived (`SIOCGSTAMPNS`). At first that
+  seemed to refute it: 62 of 208 brakes took over 15 ms, and the worst 33. But the call dates the *last* datagram of a batch, and a late
+  reader takes the next grant too. Reading one datagram at a time, three runs on f6458b7 gave medians of 8.9 to 9.6 ms and a
+  worst of 11.3 over 105 brakes, while the reader saw up to 39. Seven helpers were no quicker than three (5.8 against 6.0 ms, one run).
 
 ## How often to report
 

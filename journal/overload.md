@@ -70,3 +70,17 @@ a burst of 4,000, and answers no pings while it drops any (8f79919): 0 camera-se
   most, so at 550 ms the upper ones always lapse.
 - A request has no priority in the node's socket. A second port would give it one, and change every camera's settings.
 - The loop still writes its log lines itself.
+
+## The cost on an ordinary day
+
+CPU and loss did not move. The two timings are a little worse, with ranges that overlap. Three alternating runs of 988aabd and 2be60ab, which also has the estimator's changes, on seeds 101 to 103:
+
+| | before | after |
+| --- | --- | --- |
+| `tidewater`: controllers' cores | 0.72 to 0.83 | 0.69 to 0.78 |
+| `tidewater`: lost, % | -0.05 to -0.04 | -0.05 to -0.04 |
+| `tidewater`: slowest answer, ms | 52 to 64 | 62 to 80 |
+| `failover`, leader paused: longest lapse, ms | 0 to 79 | 13 to 104 |
+
+A review then found [two faults in these changes](audit.md#after-the-changes-for-overload), and torture [a third](useless-leader.md#two-more-from-a-stricter-checker).
+Their fixes came after the last run on separate machines.
