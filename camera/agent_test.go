@@ -217,6 +217,20 @@ func TestReplayedChallengesCannotFloodTheUplink(t *testing.T) {
 	}
 }
 
+func TestReplayedChallengesDoNotCrowdOutANewOne(t *testing.T) {
+	b := newBench(t, netip.AddrPort{})
+	for range 1000 {
+		b.hear(testNodes[1], &wire.Challenge{Boot: testBoot, Nonce: 77})
+	}
+	b.reports = nil
+	for nonce := range uint64(1000) {
+		b.hear(testNodes[1], &wire.Challenge{Boot: testBoot, Nonce: 100 + nonce})
+	}
+	if len(b.reports) != echoBurst || b.reports[0].Echo != 100 {
+		t.Errorf("the echoes are %+v", b.reports)
+	}
+}
+
 func TestReportsFollowTheStationWhenItMoves(t *testing.T) {
 	b := newBench(t, netip.AddrPort{})
 	moved := []netip.AddrPort{addr(4), addr(5)}

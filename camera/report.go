@@ -2,11 +2,9 @@ package camera
 
 import (
 	"math"
-	"net/netip"
 	"slices"
 	"time"
 
-	"example.com/tidegate/internal/actor"
 	"example.com/tidegate/internal/wire"
 )
 
@@ -23,8 +21,6 @@ const (
 	starvedGap = 250 * time.Millisecond
 	// startSpread keeps cameras that get power together from reporting together.
 	startSpread = 100 * time.Millisecond
-	// echoBurst challenges are answered at once, and then one every shortestGap.
-	echoBurst = wire.MaxReplicas
 )
 
 // reporter is what the camera has to tell, and when.
@@ -34,7 +30,7 @@ type reporter struct {
 	last, due time.Duration
 	starvedAt time.Duration
 	clock     time.Duration // in the newest report
-	echoes    actor.Ration
+	echoes    echoes
 	videoLost bool
 	datagram  []byte
 }
@@ -42,7 +38,7 @@ type reporter struct {
 func newReporter(now time.Duration, boot uint64) reporter {
 	first := now + time.Duration(boot%uint64(startSpread))
 	return reporter{
-		demand: Ceiling, last: first - shortestGap, due: first, starvedAt: first, clock: now - time.Second, echoes: actor.FullRation(),
+		demand: Ceiling, last: first - shortestGap, due: first, starvedAt: first, clock: now - time.Second, echoes: newEchoes(),
 	}
 }
 
@@ -103,12 +99,6 @@ func (a *Agent) report(now time.Duration) {
 	datagram := a.seal(now, 0, r.samples)
 	r.samples, r.last, r.due, r.videoLost = r.samples[:0], now, now+latestReport, false
 	a.routes.report(now, datagram, a.incident.pending, now-r.starvedAt)
-}
-
-func (a *Agent) answerChallenge(now time.Duration, from netip.AddrPort, nonce uint64) {
-	if a.reporter.echoes.Take(now, shortestGap, echoBurst) {
-		a.config.Send(from, a.seal(now, nonce, nil))
-	}
 }
 
 func (a *Agent) seal(now time.Duration, echo uint64, samples []wire.Sample) []byte {

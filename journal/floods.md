@@ -51,3 +51,10 @@ that protects timers from a flood had put renewals ahead of everything. A turn m
 small reports, and no more full bundles than before. In the same trial, on a less busy machine, the node was still
 overloaded but dropped none. The ration, counted by the turn, had the same flaw, and is now counted by time. The three
 floods then gave 120, 130 and 130 ms.
+
+## Replays could crowd out a real challenge
+
+The test that a flood changes no record began to fail after unrelated changes to the estimator: one grant ended 4 µs sooner. Replayed challenges
+had used up a camera's ration of echoes, so a real one went unanswered and the leader's bound on its clock stayed looser. The test had passed by luck, and
+the same flood could have delayed a rebooted camera's first lease. A nonce that is not among the last 32 answered now has a reserve ration.
+Whoever has recorded more than 32 challenges of one boot can still use that up. A challenge would have to carry the camera's clock to prevent it.
