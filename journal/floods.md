@@ -57,4 +57,5 @@ floods then gave 120, 130 and 130 ms.
 The test that a flood changes no record began to fail after unrelated changes to the estimator: one grant ended 4 µs sooner. Replayed challenges
 had used up a camera's ration of echoes, so a real one went unanswered and the leader's bound on its clock stayed looser. The test had passed by luck, and
 the same flood could have delayed a rebooted camera's first lease. A nonce that is not among the last 32 answered now has a reserve ration.
-Whoever has recorded more than 32 challenges of one boot can still use that up. A challenge would have to carry the camera's clock to prevent it.
+Whoever has recorded about 32 challenges of one boot can still use that up, and a lost echo is not repeated during a flood until its
+challenge is renewed, 2 s later. A challenge would have to carry the camera's clock to prevent it.
