@@ -24,7 +24,8 @@ FLOOR_KBPS = 300
 # Put a real source in place of the first line. The MTU leaves room for the agent's stamp within 1,200 bytes.
 PIPELINE = """
 videotestsrc is-live=true pattern=smpte horizontal-speed=3 ! video/x-raw,format=I420,width=960,height=540,framerate=15/1
-! x264enc name=encoder tune=zerolatency speed-preset=ultrafast threads=1 key-int-max=30 vbv-buf-capacity=250 bitrate={kbps}
+! x264enc name=encoder tune=zerolatency speed-preset=ultrafast threads=1
+  key-int-max=30 vbv-buf-capacity=250 bitrate={kbps}
 ! rtph264pay mtu=1152 config-interval=-1
 ! udpsink host=127.0.0.1 port={port} sync=false
 """
